@@ -29,6 +29,7 @@ type leaseClock struct {
 	term         uint64
 	offset, read time.Duration
 	lastTrip     time.Duration // of a renewal
+	readTrip     time.Duration // of the one that came at read
 	unanswered   time.Duration // the leader, by its majority, as of read
 
 	// These are by the health monitor's clock of leases.
@@ -61,7 +62,7 @@ func (c *leaseClock) confirm(awaitsMore bool) {
 func (c *leaseClock) hear(r *message.Renewed) (timely bool) {
 	now := c.w.Now.Process
 	c.lastTrip = now - r.Stamp
-	if c.lastTrip > lease.Bound*3/4+c.allowance() {
+	if !c.timely(c.lastTrip) {
 		return false
 	}
 	c.check(r)
@@ -69,7 +70,7 @@ func (c *leaseClock) hear(r *message.Renewed) (timely bool) {
 	if c.hasReading() {
 		offset = max(offset, c.leastOffset())
 	}
-	c.term, c.offset, c.read = c.view.Term, offset, now
+	c.term, c.offset, c.read, c.readTrip = c.view.Term, offset, now, c.lastTrip
 	c.missed, c.unanswered = c.w.Health.Missed(), r.Unanswered
 	return true
 }
@@ -93,7 +94,13 @@ func (c *leaseClock) check(r *message.Renewed) {
 }
 
 func (c *leaseClock) hasReading() bool {
-	return c.term == c.view.Term && c.w.Now.Process-c.read < readingLife && !c.hasSkipped()
+	return c.term == c.view.Term && c.w.Now.Process-c.read < readingLife && !c.hasSkipped() && c.timely(c.readTrip)
+}
+
+// timely reports whether a reading that took so long leaves some of a lease. That may end when the way gets shorter.
+func (c *leaseClock) timely(trip time.Duration) bool {
+	excess := trip - lease.Bound*3/4
+	return excess <= 0 || excess <= c.allowance()
 }
 
 // hasSkipped reports whether this node's clock has been moved on since the last reading.

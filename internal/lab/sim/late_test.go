@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/core/message"
 	"github.com/tallyhoe/verdict/internal/lab/history"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/lease"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
@@ -55,6 +56,35 @@ func TestALeaderCancelsAForwardThatComesLate(t *testing.T) {
 		s.moment()
 		s.reached("forward.late")
 		s.expectValue(s.leader, 0, "ann")
+	})
+}
+
+// A relay lengthens leases, so the origin accepts a reading that a lease on the direct way has no room for.
+func TestASlowReadingOfTheLeadersClockCancelsNoWriteOnceTheWayIsShort(t *testing.T) {
+	tell(t, 3, func(s *stage) {
+		mend := s.unlink(s.outsider, s.leader)
+		s.commit(s.outsider)
+		var reading message.Encoder
+		s.net.dropIf = func(_, to cluster.NodeID, m *message.Message) bool {
+			_, renewed := m.Body.(*message.Renewed)
+			held := renewed && to == s.outsider.id
+			if held && len(reading.Frame()) == 0 {
+				reading.Add(m)
+				s.net.carry(s.outsider, lease.Bound*7/5, reading.Frame())
+			}
+			return held
+		}
+		s.plain(s.outsider, s.incr(0))
+		s.pass(2 * lease.Bound)
+		mend()
+		for range 3 { // in which it returns to the direct way
+			s.commit(s.outsider)
+			s.pass(timeout)
+		}
+		c := s.plain(s.outsider, s.incr(0))
+		s.moment()
+		s.net.dropIf = nil
+		s.expect(c, outcome.Committed)
 	})
 }
 
