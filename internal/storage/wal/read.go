@@ -17,12 +17,6 @@ func (r *Recovery) Read(wanted map[cluster.GroupID]Found, use func(cluster.Group
 			s.wanted[id] = &f
 		}
 	}
-	covered := func(g cluster.GroupID, _ cluster.ReplicaID) uint64 {
-		if f := wanted[g]; f.Log.Len > 0 {
-			return f.Log.First - 1
-		}
-		return math.MaxUint64
-	}
 	for id, g := range r.groups {
 		s.take(&record{group: id, head: g.head, run: g.tail})
 	}
@@ -33,12 +27,12 @@ func (r *Recovery) Read(wanted map[cluster.GroupID]Found, use func(cluster.Group
 		if segment.number < r.oldest || segment.batches == 0 {
 			continue
 		}
-		err := r.read(&segment, covered, s.takeBatch)
+		err := r.read(&segment, s.covered, s.takeBatch)
 		s.err = errors.Join(s.err, err, segment.unreadable)
 	}
 	if r.copied != nil {
 		h, _ := r.noted.copied()
-		b, _ := parseBatch(h, r.copied, covered)
+		b, _ := parseBatch(h, r.copied, s.covered)
 		s.takeBatch(b)
 	}
 	if s.err == nil && len(s.wanted) > 0 {
@@ -52,6 +46,13 @@ type search struct {
 	wanted map[cluster.GroupID]*Found // what is left to find
 	use    func(cluster.GroupID, Run) error
 	err    error
+}
+
+func (s *search) covered(g cluster.GroupID, _ cluster.ReplicaID) uint64 {
+	if f := s.wanted[g]; f != nil {
+		return f.Log.First - 1
+	}
+	return math.MaxUint64
 }
 
 func (s *search) takeBatch(b batch) {

@@ -132,12 +132,7 @@ func (f folder) read(s *scan, covered Covered, visit func(batch)) error {
 
 // find looks for batches in file.
 func (s *scan) find(file io.ReaderAt, covered Covered, visit func(batch)) error {
-	p := parser{covered: covered, visit: func(b batch) {
-		s.add(b.header)
-		visit(b)
-	}}
-	defer p.flush()
-	w := window{file: file, size: s.fileSize, exchange: p.exchange}
+	w := window{file: file, size: s.fileSize}
 	defer w.close()
 	for at := int64(0); at < s.fileSize && w.err == nil; {
 		next := at + vfs.Block
@@ -146,8 +141,9 @@ func (s *scan) find(file io.ReaderAt, covered Covered, visit func(batch)) error 
 			if err != nil {
 				return err // a later release has added to the segment
 			}
-			if body, ok := h.records(w.peek(headerSize + h.length)); ok {
-				p.add(h, body)
+			if b, ok := parseBatch(h, w.peek(headerSize+h.length), covered); ok {
+				s.add(h)
+				visit(b)
 				next = h.end()
 			}
 		}

@@ -9,7 +9,7 @@ import (
 
 const (
 	pieceSize   = 512 << 10
-	piecesAhead = 6 // or a quarter of the file, if that is more
+	piecesAhead = 6
 )
 
 var pieces = sync.Pool{New: func() any { return &piece{buf: vfs.Buffer(pieceSize)} }}
@@ -30,17 +30,15 @@ type window struct {
 	buf        []byte
 	data       []byte // the end of buf that has not been skipped
 	err        error
-
-	exchange func(used []byte) (free []byte) // is given buf before that would be overwritten
 }
 
-// peek returns the next n bytes, or fewer at the end of the file or after an error. They are good until their buffer is exchanged.
+// peek returns the next n bytes, or fewer at the end of the file or after an error. They are good until the next call.
 func (w *window) peek(n int) []byte {
 	for len(w.data) < n && w.err == nil && w.readAhead() {
 		p := w.ahead[0]
 		p.reading.Wait()
 		if len(w.data) < len(w.buf) {
-			w.buf = append(w.exchange(w.buf)[:0], w.data...)
+			w.buf = append(w.buf[:0], w.data...)
 		}
 		w.buf = append(w.buf, p.buf[:p.n]...)
 		w.data, w.ahead = w.buf, w.ahead[1:]
@@ -54,7 +52,7 @@ func (w *window) peek(n int) []byte {
 
 // readAhead starts more reads, and reports whether any piece is left.
 func (w *window) readAhead() bool {
-	for ; len(w.ahead) < max(piecesAhead, int(w.size/4/pieceSize)) && w.next < w.size; w.next += pieceSize {
+	for ; len(w.ahead) < piecesAhead && w.next < w.size; w.next += pieceSize {
 		p, at := pieces.Get().(*piece), w.next
 		p.reading.Go(func() { p.n, p.err = w.file.ReadAt(p.buf[:min(pieceSize, vfs.RoundUp(w.size-at))], at) })
 		w.ahead = append(w.ahead, p)
