@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// entriesPerProcessor is how many entries a second take about a third of a processor, however little they hold.
-	entriesPerProcessor = 12_000
+	// entriesPerProcessor is how many entries a second take about a fifth of a processor, however little they hold.
+	entriesPerProcessor = 7000
 
 	// unstretchedGroups is the number of groups up to which the pacer's own intakes are long enough.
 	unstretchedGroups = 64
@@ -22,7 +22,7 @@ const (
 	longestStretch  = 24 * time.Millisecond
 )
 
-// A stretcher has a node with many groups read from its clients less often, once rounds of Raft would take most of
+// A stretcher has a node with many groups read from its clients less often, once rounds of Raft would take much of
 // its processors. Each group makes one entry of an intake's writes, so only a longer intake gives more of them to an entry.
 // The periods double, so the intakes of nodes that choose differently still keep in step.
 type stretcher struct {
