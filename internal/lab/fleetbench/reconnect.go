@@ -32,6 +32,9 @@ func reconnect(t *trial) error {
 	if err := t.start(local.Config{Nodes: 5, Groups: t.scaled(64, 1), Secure: true}); err != nil {
 		return err
 	}
+	if err := t.awaitSteadyLeaders(); err != nil {
+		return err
+	}
 	each, retries := t.scaled(30_000/crowds, 1), 0
 	err := t.phase("connecting", func() error {
 		var reports []*bufio.Reader
