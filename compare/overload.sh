@@ -19,7 +19,7 @@ mapfile -t cores < <(taskset -cp $$ | sed 's/.* //' | tr , '\n' | awk -F- '{ for
 work=$(mktemp -d)
 trap 'rm -r "$work"' EXIT
 
-# Cores for a case, with its clients.
+# Cores for a case, with its clients. One with large values takes all, since it needs the disk to itself.
 few=$((node_cores * 5 / 2)) many=$((node_cores * 4)) all=${#cores[@]}
 
 # cases prints a line for each: its name, its cores, its kind, and the setting whose capacity its load is a multiple of.
@@ -29,9 +29,9 @@ cases() {
 		local large="$small --value-size 16384 --keys 5000"
 		for fault in kill freeze; do
 			echo "surge-3C-$fault-${clients}c-384B|$many|overload-$fault --overload 3|$small"
-			echo "surge-3C-$fault-${clients}c-16K|$many|overload-$fault --overload 3|$large"
+			echo "surge-3C-$fault-${clients}c-16K|$all|overload-$fault --overload 3|$large"
 			echo "surge-10C-$fault-${clients}c-384B|$all|overload-$fault --overload 10|$small"
-			echo "surge-10C-$fault-${clients}c-16K|$many|overload-$fault --overload 10|$large"
+			echo "surge-10C-$fault-${clients}c-16K|$all|overload-$fault --overload 10|$large"
 		done
 		for fault in kill freeze cut; do
 			echo "busy-$fault-${clients}c|$((clients > 4 ? many : few))|busy-$fault|$small"
@@ -43,7 +43,7 @@ cases() {
 	done
 	echo "backlog-20000|$few|backlog $shared|"
 	echo "backlog-100000|$few|backlog $shared --backlog-writes 100000|"
-	echo "backlog-64K|$few|backlog $shared --backlog-writes 4000 --backlog-size 65536|"
+	echo "backlog-64K|$all|backlog $shared --backlog-writes 4000 --backlog-size 65536|"
 	for kind in kill freeze cut cut-zone half-cpu slow-disk lossy narrow; do
 		echo "half-$kind|$all|$kind|--cores-each 2"
 	done
@@ -111,7 +111,7 @@ cases | awk -F'|' -v pattern="$pattern" '$1 ~ pattern' >"$work/cases"
 
 while read -r setting; do
 	for build in "$verdict" ${BASELINE:+"$BASELINE"}; do
-		[[ $setting == "$shared"* ]] && width=$many || width=$all
+		[[ $setting == "$shared"* && $setting != *--value-size* ]] && width=$many || width=$all
 		echo "$setting|$width|$build|closed=2s $setting"
 	done
 done < <(cut -d'|' -f4 "$work/cases" | sort -u | grep .) >"$work/loops"

@@ -102,7 +102,8 @@ func (g *Group[T]) earn(now Time, took time.Duration, cost int) {
 }
 
 // moveCredit takes the credit to a new leader, with enough for the backlog to go in a round or two: what the group would have been
-// served in the outage, and some of the rest on trust. While an overload lasts it brings no places, so only its writes go at once.
+// served in the outage, and some of the rest on trust. All writes get credit, beside half of it for reads, if the old leader
+// served as much in a timeout. While an overload lasts they are few. The group then brings no places, so only its writes go at once.
 func (g *Group[T]) moveCredit(now Time) {
 	if oldest := g.pending.first; oldest != nil {
 		g.credit.Skip(max(oldest.Started, g.progress), now, g.grant)
@@ -112,10 +113,21 @@ func (g *Group[T]) moveCredit(now Time) {
 	}
 	places := 0
 	if !g.lastingOverload() {
+		needed := min(g.pendingWritesCost(), g.member.servedIn(now, g.timeout()))
+		g.credit.Served(now, 0, max(needed-g.credit.Limit(now, flow.Grant{Span: g.grant.Span})/2, 0), g.grant)
 		places = min(g.pending.len, g.credit.Limit(now, flow.Grant{Span: g.grant.Span}))
 	}
 	if g.cfg.Pool != nil {
 		there := g.member.join(now, g.cfg.Pool(g.route.leader), places)
 		g.grant, g.round = cmp.Or(there.grant, g.grant), max(there.round, g.round)
 	}
+}
+
+func (g *Group[T]) pendingWritesCost() (cost int) {
+	for r := range g.pending.all() {
+		if r.Kind == Write {
+			cost += r.Cost
+		}
+	}
+	return cost
 }

@@ -113,6 +113,13 @@ func (m *member) join(now Time, p *Pool, places int) service {
 	return p.latest
 }
 
+// servedIn returns the cost that the pool's node usually serves in d.
+func (m *member) servedIn(now Time, d time.Duration) int {
+	m.pool.mu.Lock()
+	defer m.pool.mu.Unlock()
+	return m.pool.speed.Limit(now, flow.Grant{Span: speedMemory}) * int(d.Milliseconds()) / int(speedMemory.Milliseconds())
+}
+
 // post brings the pool and the member up to date. A member that wants a place gets some, or waits its turn. Any other gives back what it has not used.
 func (m *member) post(now Time, outstanding, held load, own service, wants bool) (latest service) {
 	p := m.pool
