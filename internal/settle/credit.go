@@ -10,12 +10,15 @@ import (
 // This file decides whether a request may be sent: it needs credit, and a place in its leader's pool.
 
 // Granted reports the grant of the node whose answer follows, with the time of a round trip to it added to the span.
-// Unless an overload lasts, the client's own lag is added too, for each way: to send less would not shorten that.
+// The client's own lag is added too, for each way: to send less would not shorten that.
+// But while an overload lasts it takes the least. A long span then saves few requests, and a failover needs short rounds.
 func (g *Group[T]) Granted(grant flow.Grant) {
-	g.grant = grant
-	if !g.lastingOverload() {
-		g.grant.Span += min(2*g.lag, g.timeout())
+	if g.lastingOverload() {
+		grant = grant.Shortest()
+	} else {
+		grant.Span += min(2*g.lag, g.timeout())
 	}
+	g.grant = grant
 }
 
 // noteLag measures for how long the client has lately been kept from running, by how overdue its Tick is.

@@ -35,6 +35,12 @@ func Initial() Grant { return Grant{Allowance: 256, Span: longestSpan} }
 // Shortened reports whether the receiver has brought the span near its target, as it does when requests queue there.
 func (g Grant) Shortened() bool { return g.Span < 3*target/2 }
 
+// Shortest returns the grant with the shortest span, but for what disks and links have added to it.
+func (g Grant) Shortest() Grant {
+	g.Span = min(g.Span, shortestSpan+max(g.Span-longestSpan, 0))
+	return g
+}
+
 // PerGroup divides the allowance among the groups that a node leads on average, for a client with a credit for each.
 func (g Grant) PerGroup(groups, nodes int) Grant {
 	g.Allowance = max(g.Allowance/max(groups/max(nodes, 1), 1), 1)

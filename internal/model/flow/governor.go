@@ -79,8 +79,9 @@ func least(a, b time.Duration) time.Duration {
 // If even the shortest span leaves the queue too long, the allowances shrink.
 //
 // A span that is shorter than a round starves the receiver, and costs a sender that refuses its excess those requests.
-// While most work is from such senders, a stay therefore counts only as far as the
+// While most work is from such senders, requests may therefore queue half as long again, and their stay counts only as far as the
 // quickest write bears it out. A standing queue delays every write, but a host that takes the processor away delays only some.
+// Such a sender shortens the queue itself once it has to refuse requests anyway: see [Grant.Shortest].
 type Governor struct {
 	usual, trust int // the sum of the allowances at the default election timeout, and at the present one
 
@@ -159,7 +160,8 @@ func (g *Governor) base() time.Duration {
 
 // fitAllowances halves or doubles the allowances, once a period.
 func (g *Governor) fitAllowances() {
-	switch over := g.queued() - 2*g.writeTime - target; {
+	stay, wanted := g.queue()
+	switch over := stay - 2*g.writeTime - wanted; {
 	case over > target/2 && g.writeTime != 0:
 		g.halvings = min(g.halvings+1, mostHalvings)
 	case over < -target/2:
@@ -175,22 +177,23 @@ func (g *Governor) NoteLoad() { g.loaded = true }
 // Stay returns how long requests have lately stayed at the receiver, on average.
 func (g *Governor) Stay() time.Duration { return time.Duration(g.time / max(g.cost, 1)) }
 
-// queued returns how long requests are taken to stay.
-func (g *Governor) queued() time.Duration {
+// queue returns how long requests are taken to stay, and for how long they should queue.
+func (g *Governor) queue() (stay, wanted time.Duration) {
 	if 2*g.refusable <= g.cost {
-		return g.Stay()
+		return g.Stay(), target
 	}
-	return least(g.Stay(), spread*least(g.quickest, g.before))
+	return least(g.Stay(), spread*least(g.quickest, g.before)), 3 * target / 2
 }
 
 // followQueue moves the span towards what the queue calls for, as far as it may in the time that has passed.
 func (g *Governor) followQueue(passed time.Duration) {
-	wanted := longestSpan - max(target+gain*(target+g.base()-g.queued()), shortestSpan)
+	stay, wanted := g.queue()
+	aim := longestSpan - max(wanted+gain*(wanted+g.base()-stay), shortestSpan)
 	slowness := shortening
-	if wanted < g.shortened {
+	if aim < g.shortened {
 		slowness = lengthening
 	}
-	step := float64(wanted-g.shortened) * float64(passed) / float64(passed+slowness)
+	step := float64(aim-g.shortened) * float64(passed) / float64(passed+slowness)
 	g.shortened = max(g.shortened+time.Duration(step), 0)
 }
 
@@ -205,7 +208,8 @@ func (g *Governor) Grant() Grant {
 // ReplyGap returns the least time between two small packets of replies to one sender. A packet costs as much as several
 // requests. So with hundreds of senders and short queues, a busy receiver would otherwise spend most of its time on packets.
 func (g *Governor) ReplyGap() time.Duration {
-	return min(max(g.queued()-g.base()-gatherFrom, 0)/2, longestGap)
+	stay, _ := g.queue()
+	return min(max(stay-g.base()-gatherFrom, 0)/2, longestGap)
 }
 
 // totalSpan returns the time whose work the receiver holds at most.
