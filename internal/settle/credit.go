@@ -71,9 +71,10 @@ func (g *Group[T]) used() load {
 }
 
 // pooled reports whether the group counts in its leader's pool. One that does not serve must hold up no other.
+// But if all are slow, to give their places to further requests would make them slower still. And a silent leader may only be busy.
 func (g *Group[T]) pooled(now Time) bool {
-	stuck := g.outstanding.requests > 0 && now-max(g.busy, g.owed) > g.timeout()
-	return g.route.led() && !stuck
+	stuck := g.outstanding.requests > 0 && now-max(g.busy, g.owed) > max(g.timeout(), 3*g.member.round)
+	return (g.route.led() || g.route.leaderIsSilent()) && !stuck
 }
 
 // post brings the leader's pool up to date.

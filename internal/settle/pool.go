@@ -89,6 +89,7 @@ type member struct {
 	// As of the latest post.
 	at       Time
 	places   int           // unused
+	round    time.Duration // of the group that was last served
 	queued   int           // requests that all members hold
 	queue    time.Duration // see [Pool.queue]
 	spare    bool          // the pool has credit to lend
@@ -145,7 +146,7 @@ func (m *member) post(now Time, outstanding, held load, own service, wants bool)
 	m.places, m.posted.requests, m.offered = m.places+m.offered, m.posted.requests+m.offered, 0
 
 	grant.Allowance *= p.groups
-	m.queued, m.queue = p.held.requests, p.queue(now)
+	m.round, m.queued, m.queue = p.latest.round, p.held.requests, p.queue(now)
 	m.at, m.crowded = now, 2*len(p.waiting) > earned+1
 	m.spare = p.groups > 1 && p.outstanding.cost < p.credit.Limit(now, grant)
 	return p.latest

@@ -89,3 +89,10 @@ func TestAGroupThatDoesNotServeGivesUpItsPlaces(t *testing.T) {
 	b.Tick(a.now)
 	b.expect("n1 GET b")
 }
+
+func TestASilentLeadersGroupsStillShareItsPlaces(t *testing.T) {
+	a, b := scarce(t)
+	b.SetView(b.now, View{1: {Silent: true}})
+	b.Tick(a.now + resolution)
+	b.expect()
+}
