@@ -1,0 +1,44 @@
+# 159. What limits the closed loop
+
+With 20,000 in flight the sale stopped at 1.85M a second, while 14 cores were idle. A trial build timed the loops' tasks. For each node, with 500,000 keys on 32 cores:
+
+| Stage | Runs a second | Each, µs | Waited, ms | With the change below |
+|---|--:|--:|--:|--:|
+| Reading peers | 1,507 | 80 | 0.1 | 0.1 |
+| Reading clients | 1,945 | 177 | 3.4 | 3.3 |
+| Shards | 6,705 | 177 | 1.5 | 1.1 |
+| Sending | 1,224 | 80 | 0.6 | 0.5 |
+| Replying | 4,190 | 67 | 1.2 | 0.9 |
+
+A read passes a shard twice. So it takes two intakes of 4.5 ms, and a write three, which allows 2.05M. **The limit is the pace, and the queues of two loops that are always busy.** It is not the hottest shard or the disk.
+
+## Options
+
+Samples of 2 s, from three sittings. The hosts of the last two were often contended, and only samples with under half a core of stolen time are shown. So each cell is one to three samples, and 5% means nothing.
+
+| Sitting | Intake; a further loop after, ms | Thousands a second | For a core-second | Write median; p99 |
+|---|---|---|---|---|
+| 1, 5M keys | 4.5; 2, as it was | 1,825 | 142 | ; 25 |
+| 1, 5M keys | 4.5; 1 | 1,916 | 120 | ; 34 |
+| 1, 5M keys | No wait for the intake | 1,913 | 119 | ; 28 |
+| 2 | 4.5; 2 | 1,891; 1,836 | 169; 161 | 14; 26 |
+| 2 | **4.5; 1, and shards wait for the readers** | 2,033 | 168 | 12; 25 |
+| 2 | The same with 7 | 1,820 | 188 | 14; 24 |
+| 3, profile-guided | The same with 4.5; with 5 | 1,973; 1,982 | 152; 167 | 12; 23 |
+| 3 | 4; 1, and small batches wait for a second intake | 2,031; 1,994 | 157; 157 | 14; 23 |
+| 3 | The same with 4.5 | 1,982 | 166 | 14; 25 |
+| 3 | The same with 4; 1.5, and with 4; 2 | 1,818; 1,715 | 170; 192 | 17; 28 |
+
+Calling loops sooner alone is dear, since a shard then starts before the last clients are read, and makes two entries of one intake. So under a pace, shards now wait for quick readers that are running. That is kept.
+
+**Letting small batches wait** (53c74ee1) took entries from 14,000 a second to 9,000 to 11,000. It saved 13 to 19% on five cores, but only 5% on 32, for 2 ms on a write's median. It was removed.
+Its first trial showed 2.2M at 139 a core-second, probably because the pacer saw fewer groups and chose a quicker pace.
+
+Other orders of the stages, locked threads and fixed cores were run only while the host was contended, and nothing can be said of them.
+
+## The bottleneck
+
+The last row has it: **the same work costs a fifth more when loops are called twice as soon.** We take that for the waking of idle virtual processors and their cold caches, but have not shown it.
+So 2.0M with 20,000 in flight and 175,000 a core-second can each be had, and not both.
+
+No test was changed.
