@@ -17,6 +17,8 @@ func TestEachCaseOfBenchFleetRunsAtASmallSize(t *testing.T) {
 		"moves":     `moving: .* map \+[1-9]`,
 		"starve":    `after .*: [1-9]\d* served`,
 		"reconnect": `300 connections have written`,
+		"age":       `[1-9]\d* operations/s`,
+		"restart":   `after a sale: .* GB ready`,
 	} {
 		t.Run(name, func(t *testing.T) {
 			if name == "starve" && runtime.GOOS != "linux" {
