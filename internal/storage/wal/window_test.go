@@ -8,7 +8,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/storage/vfs/crashfs"
 )
 
-// Batches are decoded while later ones are read, so no buffer may be reused too soon.
+// A segment is read in pieces, several at once, and its batches lie across them.
 func TestBatchesOfEverySizeInALongSegmentAreReadWholeAndInOrder(t *testing.T) {
 	mem, rng := crashfs.New(), rand.New(rand.NewPCG(1, 1))
 	l := startWithBudget(t, mem, 256<<20)
