@@ -27,13 +27,15 @@ func TestAnAnnouncementThatIsOutOfDateChangesNoAnswer(t *testing.T) {
 			if dice.IntN(3) == 0 {
 				step = del(seat())
 			}
-			writes := dice.IntN(2) == 0
+			writes, tidies := dice.IntN(2) == 0, dice.IntN(2) == 0
 			for _, d := range []*driver{announced, plain} {
 				if writes {
 					d.do(step)
 				}
 				d.begin(Stamp{Time: d.Time() + 1})
-				d.Tidy()
+				if tidies { // or else an expired key keeps its record
+					d.Tidy()
+				}
 			}
 		}
 	}
