@@ -139,10 +139,10 @@ func (h *heat) judge(now Time, client readTotal) {
 	large := float64(h.own.reads)*float64(min(max(h.nodes, fewestNodes), mostNodes)) > hotNodes*float64(h.own.reads+h.others.reads)
 
 	switch {
+	case overlapping && large && 2*h.busy > h.atLeader.reads: // even if followers are slow, since they wait for the leader too
+		h.share, h.raised, h.rate, h.queue = mostSpread, now, rate, queue
 	case h.knowsFollowers(now) && h.atFollowers > queue*5/4+h.best+queueNoise:
 		h.share, h.raised = h.shareAt(now)/2, now
-	case overlapping && large && 2*h.busy > h.atLeader.reads:
-		h.share, h.raised, h.rate, h.queue = mostSpread, now, rate, queue
 	case slow && h.slow:
 		h.share = min(h.shareAt(now)+heatStep, mostSpread)
 		h.raised, h.rate, h.queue = now, rate, queue

@@ -127,3 +127,16 @@ func TestReadsReturnToTheLeaderIfItsFollowersAreSlowerStill(t *testing.T) {
 		t.Errorf("%d reads of 100 still go to followers", len(spread))
 	}
 }
+
+func TestSlowFollowersSendNoReadsBackToABusyLeader(t *testing.T) {
+	const ms = time.Millisecond
+	h := heat{best: ms}
+	for now := heatPeriod; now < time.Second; now += heatPeriod {
+		h.busy, h.atLeader, h.all = 200, readTotal{200, 200 * 20 * ms}, readTotal{3200, 3200 * 60 * ms}
+		h.judge(now, h.all)
+		h.began = now
+		if share := h.shareAt(now); share != mostSpread {
+			t.Fatalf("after %v, the share of reads that is spread is %.2f", now, share)
+		}
+	}
+}
