@@ -11,9 +11,11 @@ import (
 // another processor at nearly every run, and find none of its memory in the caches there. See journal 161.
 
 const (
-	// A task is dedicated once it has run for dedicateAt of a usageWindow, and until it has run for less than releaseAt of one.
+	// A task is dedicated once it has run for dedicateAt of a usageWindow. That ends when it has run
+	// for less than releaseAt of each for releaseAfter, so that a pause of its clients does not end it.
 	usageWindow           = 8 * time.Millisecond
 	dedicateAt, releaseAt = 0.4, 0.15
+	releaseAfter          = 50 * time.Millisecond
 
 	// One in so many processors may be dedicated.
 	processorsForOne = 4
@@ -58,8 +60,11 @@ func (p *Pool) stayIfBusy(l *loop, t *Task, began, took time.Duration) {
 	p.dedicated.Add(1)
 	p.limit--
 	p.dismiss(l)
-	for t.usage.share >= releaseAt {
+	for busy := t.usage.began; t.usage.began-busy < releaseAfter; {
 		p.runOrRest(t)
+		if t.usage.share >= releaseAt {
+			busy = t.usage.began
+		}
 	}
 	p.dedicated.Add(-1)
 	p.limit++
