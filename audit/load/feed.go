@@ -77,8 +77,16 @@ func (f *follower) readChanges(c *conn) error {
 	for _, line := range answer.items[1].items {
 		addChange(&page, line.items[0].text, line.items[1:])
 	}
-	f.feed.Pages, f.cursor = append(f.feed.Pages, page), answer.items[0].text
+	f.keep(page, len(answer.items[1].items))
+	f.cursor = answer.items[0].text
 	return nil
+}
+
+// keep records a page that came with so many changes. If all were a pool's, it would pass for an empty one, which says that there is no change.
+func (f *follower) keep(page record.Page, changes int) {
+	if changes == 0 || len(page.Changes) > 0 {
+		f.feed.Pages = append(f.feed.Pages, page)
+	}
 }
 
 // addChange takes a key, a value and a version.
@@ -119,7 +127,7 @@ func (r *Recorder) followInGo(ctx context.Context, c *client.Client, tag string)
 			if err != nil {
 				break
 			}
-			f.feed.Pages = append(f.feed.Pages, goPage(page, sent))
+			f.keep(goPage(page, sent), len(page.Changes))
 			sent = record.Now()
 		}
 		f.end()
