@@ -59,11 +59,17 @@ func sendBurst(ctx context.Context, p *part, me, index int) (err error) {
 	tags := p.run.workload().HottestKeys(p.run.Groups, f.Leaders)
 	groups, terms := make([][]hold, len(tags)), make([]uint64, len(tags))
 	for g, tag := range tags {
-		o := c.Set(ctx, tag+":route", "open", burstHoldTime)
-		if !o.Won() {
-			return fmt.Errorf("a write before the burst was %v", o)
+		err := retry(ctx, p.run.At(f.At-notice), func() error {
+			o := c.Set(ctx, tag+":route", "open", burstHoldTime)
+			terms[g] = o.Position.Term
+			if !o.Won() {
+				return fmt.Errorf("a write before the burst was %v", o)
+			}
+			return nil
+		})
+		if err != nil {
+			return err
 		}
-		terms[g] = o.Position.Term
 		for i := range 1 + (f.Pending-1)/(len(tags)*len(p.fleet.Generators)) {
 			groups[g] = append(groups[g], hold{seat: fmt.Sprintf("%s:%d:%d:%d", tag, index, me, i)})
 		}
