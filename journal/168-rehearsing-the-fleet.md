@@ -8,3 +8,5 @@ One machine cannot say: its packets cost a tenth as much, and it has no links. F
 
 **A third, for the same twenty.** Does a failover refuse less once followers keep their reads from the leader? Does a client that spreads reads by itself hold the hottest group?
 And with 320 processes on those machines, what does a generator cost, and how long do founding and 64 moves take? Three local cores cannot run so many.
+
+**A fourth, for twenty servers and 48 generators.** The last rehearsal had twice the median of the one before. Was that the hosts or the code? And does less room for a backlog keep its verdicts in time?
