@@ -29,9 +29,6 @@ const (
 	// totalSpans is how many spans of work a receiver holds at most. A client may borrow a second, and has twice that after a failover.
 	totalSpans = 4
 
-	// backlogTrusts is how many times its trust a new leader holds beyond its total: 28,000 small writes. See journal/168-rehearsing-the-fleet.md.
-	backlogTrusts = 28
-
 	// Replies gather once requests queue for gatherFrom, and for longestGap at most.
 	gatherFrom = 10 * time.Millisecond
 	longestGap = 15 * time.Millisecond
@@ -217,15 +214,6 @@ func (g *Governor) ReplyGap() time.Duration {
 
 // totalSpan returns the time whose work the receiver holds at most.
 func (g *Governor) totalSpan() time.Duration { return totalSpans * max(g.span(), target) }
-
-// Backlog returns what a receiver that has just become a leader may hold beyond its total. It has
-// earned nothing for the work that gathered while there was no leader. If requests queue already, it gets no more.
-func (g *Governor) Backlog() int {
-	if g.Grant().Shortened() {
-		return 0
-	}
-	return backlogTrusts * g.usual
-}
 
 // Total returns the most that the receiver should hold for all senders together. Senders that keep
 // their credits stay below it, unless they are so many that one request from each is too much.

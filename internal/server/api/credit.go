@@ -66,7 +66,7 @@ func (p *pipeline) decideBesideWaiting(r *request.Request) decision {
 	if !p.loads[r.Group].waits {
 		return in.decide(p.now, r, stalled)
 	}
-	if in.overTotal(p.now, in.outstanding) && mayShed(r) {
+	if in.overTotal(in.outstanding) && mayShed(r) {
 		return shed
 	}
 	return take

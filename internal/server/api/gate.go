@@ -18,7 +18,6 @@ type gate struct {
 	outstanding, senders   atomic.Int64 // cost, and the connections that have any
 	allowance, span, total atomic.Int64
 	paused, shed           atomic.Int64 // see [Flow]
-	backlog, backlogEnds   atomic.Int64 // see [flow.Governor.Backlog]
 	writeTime              atomic.Int64
 	replyGap               atomic.Int64 // see [flow.Governor.ReplyGap]
 
@@ -42,23 +41,6 @@ func (g *gate) setElectionTimeout(timeout time.Duration) {
 	defer g.mu.Unlock()
 	g.governor.SetElectionTimeout(timeout)
 	g.publish()
-}
-
-func (g *gate) expectBacklog(until time.Duration) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if room := g.governor.Backlog(); room > 0 {
-		g.backlog.Store(int64(room))
-		g.backlogEnds.Store(int64(until))
-	}
-}
-
-// limit returns the most that all connections together should have outstanding.
-func (g *gate) limit(now time.Duration) int64 {
-	if int64(now) < g.backlogEnds.Load() {
-		return g.total.Load() + g.backlog.Load()
-	}
-	return g.total.Load()
 }
 
 func (g *gate) grant() flow.Grant {

@@ -57,7 +57,7 @@ func (in *intake) decide(now time.Duration, r *request.Request, stalled int) dec
 	if own <= 0 || r.Kind == request.Fate { // deciding the writes that are open comes before new ones
 		return take
 	}
-	overTotal := in.overTotal(now, own)
+	overTotal := in.overTotal(own)
 	overCredit := !in.clientKeeps && own >= in.credit.Limit(now, g.grant())
 	switch {
 	case overTotal && (r.FailFast || in.clientKeeps && r.Kind == request.Read):
@@ -71,9 +71,9 @@ func (in *intake) decide(now time.Duration, r *request.Request, stalled int) dec
 }
 
 // overTotal reports whether the node's total is spent, and own is at least an equal share of it.
-func (in *intake) overTotal(now time.Duration, own int) bool {
+func (in *intake) overTotal(own int) bool {
 	g := in.gate
-	total, all := g.limit(now), g.outstanding.Load()+int64(own-in.posted)
+	total, all := g.total.Load(), g.outstanding.Load()+int64(own-in.posted)
 	return all >= total && int64(own)*max(g.senders.Load(), 1) >= total
 }
 
