@@ -42,7 +42,7 @@ We gave the leader more room, in units of `flow.Trust`. Each figure is of six ki
 | None | C | 8,174 to 21,120 | 0 to 61,628 | 0 |
 | 10, likewise | C | 14,058 to 17,214 | 0 to 148 | 0 |
 
-**We kept none of it** (the code is at ROOMHASH). A node does not know what its link will carry as a leader. What it takes it cannot refuse, and on B that took up to 490 ms after its first commit. A true `not-applied` in time keeps the promise, and a late commit does not.
+**We kept none of it** (the code is at d4bd7626). A node does not know what its link will carry as a leader. What it takes it cannot refuse, and on B that took up to 490 ms after its first commit. A true `not-applied` in time keeps the promise, and a late commit does not.
 No build without the room ran on B, so some of those late verdicts may come without it. Ten is better than none on C, but was not tried on narrow links.
 
 The bar of 200 ms stays missed. The election takes 70 to 100 ms, and the first commits come about 100 to 200 ms later. We take it that the sale's own backlog fills the new leader's link; we did not measure that time's parts.
