@@ -26,6 +26,11 @@ A reading of the leader's clock had waited 420 ms behind the cut. The origin acc
 Once the way was short, the reading's error was more than a whole lease, so the write's deadline had passed when it left. That could last until the next reading, for up to 10 s on an idle node.
 Whether a reading is timely is now asked at each use, and not only when it arrives. A story shows it, and fails without the change.
 
+**Seed 1017508: plain writes got `no-room` for a second, 2.7 s after a shortage had ended.** Again true, and needless.
+An origin dates an ID by the latest that group time can be, and in a storm that was 2.7 s too late. The write was refused, and a refusal holds for a whole second of IDs.
+With the default retention, an ID could be a minute ahead. An origin that is over a second unsure of group time now asks for it first, which costs that write a round trip.
+A story shows it with a clock that leaps, and fails without the change. A client whose own clock is fast can still have this effect on other `REQ` IDs.
+
 **Seed 361: the check `prompt-unknown` was wrong, and is changed.** The core had handed back all seven parts of a sequence as skipped, 17 ms after they came. The node was by then cut off.
 They went again one after another, and each was answered in time. The trial ended before the last ones had their turn, and the check charged their wait to their first submission. A longer trial would have passed.
 A part that is waiting at a cut-off node is now timed until the core handed it back. The limit is the same, no call goes unjudged, and nothing changes for a node in the majority.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"github.com/tallyhoe/verdict/internal/core/message"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
@@ -148,5 +149,22 @@ func TestACopyBelowTheMarkIsNeitherExecutedNorDenied(t *testing.T) {
 		s.expect(c, outcome.Expired)
 		s.must(s.expect(s.req(s.b, kept), outcome.Committed) == first, "a client's ID keeps its outcome")
 		s.expectValue(s.a, "count", "2")
+	})
+}
+
+// A refusal holds for a whole second of IDs. The origin's clock has leapt, so it takes group time to be later than it is.
+func TestARefusalOfAPlainWriteStopsNoneLongAfterTheShortage(t *testing.T) {
+	tellFromFounding(t, 10, 3, 4, func(s *stage) {
+		s.settings.Retention = 5 * time.Minute
+		s.raiseCurtain()
+		s.warm(s.a)
+		s.leader.short, s.a.skew = room.Brief, 4*time.Second
+		s.expect(s.plain(s.a, s.incr(0)), outcome.NotApplied, outcome.NoRoom)
+		s.leader.short, s.a.skew = 0, 0
+		s.pass(10 * timeout)
+		for range 20 {
+			s.pass(timeout)
+			s.expect(s.plain(s.b, s.incr(0)), outcome.Committed)
+		}
 	})
 }
