@@ -189,7 +189,8 @@ func (g *Group[T]) waitedTooLong(now Time, r *Request[T]) bool {
 // is promised within two election timeouts, so a round must fit before then, with some to spare.
 func (g *Group[T]) failoverIsDue(now Time, r *Request[T]) bool {
 	needed := 3 * g.round / 2
-	if g.lastingOverload() { // the new leader's rounds grow, and the client may have heard of it late
+	othersWait := g.member.queued-g.member.held.requests >= longQueue
+	if g.lastingOverload() || othersWait { // the new leader's rounds grow, and the client may have heard of it late
 		needed = max(2*g.round, g.timeout()) + g.lag
 	}
 	limit := max(g.timeForVerdict()-needed, g.timeout()/2)
