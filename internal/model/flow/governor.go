@@ -29,10 +29,6 @@ const (
 	// totalSpans is how many spans of work a receiver holds at most. A client may borrow a second, and has twice that after a failover.
 	totalSpans = 4
 
-	// Replies gather once requests queue for gatherFrom, and for longestGap at most.
-	gatherFrom = 10 * time.Millisecond
-	longestGap = 15 * time.Millisecond
-
 	// mostHalvings bounds the shrinking of the allowances.
 	mostHalvings = 3
 
@@ -203,13 +199,6 @@ func (g *Governor) span() time.Duration { return g.base() + longestSpan - g.shor
 func (g *Governor) Grant() Grant {
 	halvings := g.halvings + bits.Len(uint(max(g.senders, 1)-1))
 	return Grant{Allowance: max(g.trust>>halvings, 1), Span: g.span().Round(5 * time.Millisecond)}
-}
-
-// ReplyGap returns the least time between two small packets of replies to one sender. A packet costs as much as several
-// requests. So with hundreds of senders and short queues, a busy receiver would otherwise spend most of its time on packets.
-func (g *Governor) ReplyGap() time.Duration {
-	stay, _ := g.queue()
-	return min(max(stay-g.base()-gatherFrom, 0)/2, longestGap)
 }
 
 // totalSpan returns the time whose work the receiver holds at most.

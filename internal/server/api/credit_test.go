@@ -77,24 +77,6 @@ func TestAClientThatKeepsItsCreditIsToldItsGrant(t *testing.T) {
 	c.want(fmt.Sprintf(">[credit %d %d]", smallTrust/(testGroups/2), flow.Initial().Span.Milliseconds()), "[1 OK]")
 }
 
-func TestGatheredRepliesDoNotWaitForAGroupThatIsStuck(t *testing.T) {
-	r := startNarrow(t)
-	c := r.dialWithCredit()
-	r.stall("a", true)
-	c.send("SET a 1")
-	r.waitSubmitted(1)
-	const gap, pings = 20 * time.Millisecond, 6
-	r.gate.replyGap.Store(int64(gap))
-	began := time.Now()
-	for range pings {
-		c.send("PING")
-		c.wantTagged(1, "PONG")
-	}
-	if took := time.Since(began); took < pings/2*gap {
-		t.Errorf("%d replies came apart within %v", pings, took)
-	}
-}
-
 func TestABusyNodeIsNotGivenMore(t *testing.T) {
 	const writes = 5000
 	for _, dial := range []func(*rig) *client{(*rig).dial, (*rig).dialTagged} {

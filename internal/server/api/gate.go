@@ -19,7 +19,6 @@ type gate struct {
 	allowance, span, total atomic.Int64
 	paused, shed           atomic.Int64 // see [Flow]
 	writeTime              atomic.Int64
-	replyGap               atomic.Int64 // see [flow.Governor.ReplyGap]
 
 	mu       sync.Mutex
 	governor *flow.Governor
@@ -70,7 +69,6 @@ func (g *gate) publish() {
 	grant := g.governor.Grant()
 	g.allowance.Store(int64(grant.Allowance))
 	g.span.Store(int64(grant.Span))
-	g.replyGap.Store(int64(g.governor.ReplyGap()))
 	g.total.Store(int64(g.governor.Total()))
 }
 

@@ -50,9 +50,6 @@ type wire struct {
 	willRecheck    bool
 	attachDeadline time.Time // how long the commands just read may wait for Attach
 
-	wrote    time.Duration // the server's uptime when replies were last sent
-	gathered *time.Timer   // see wakeWriterIn
-
 	place       place
 	admitted    bool // it has been given a place
 	leaveGuests func()
@@ -159,15 +156,6 @@ func (w *wire) wakeSoon() {
 		w.mu.Unlock()
 		w.writing.Wake()
 	})
-}
-
-// wakeWriterIn has the writer run after wait, in place of any earlier such call.
-func (w *wire) wakeWriterIn(wait time.Duration) {
-	if w.gathered == nil {
-		w.gathered = time.AfterFunc(wait, w.writing.Wake)
-	} else {
-		w.gathered.Reset(wait)
-	}
 }
 
 // interruptRead makes the reader notice that the server is stopping. The reader
