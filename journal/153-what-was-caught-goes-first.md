@@ -16,7 +16,6 @@ Unless marked, figures are single runs with five nodes on two cores of a busy ma
 | At the start of a surge of 16 KiB values, each client took 29 places at each node. That is 600 ms of work, in sockets where no node times it. | The allowance always counts in cost. | The longest round 480 ms, against 1,030 |
 | Rounds then passed a timeout, or the client found the leader silent. Every group left its pool, and sent more. | A group is stuck only after three of its node's rounds, and stays in a silent leader's pool. | The disorder lasts 0.5 s, against 1.5 |
 | A refusal took the group's lock, a request and often a timer. | A full group says so for a millisecond, and callers then refuse without the lock. | On 32 cores, 14 workers made 4.7M calls a second within 8 ms of their time. They had been 1.2 s behind. |
-| A busy node sent nearly a packet for each reply. | It gathers replies for up to 15 ms, once requests queue for over 10. | 150 clients: 291,000 a second against 251,000. 100 clients: no change. |
 
 The generator was late too. One goroutine compressed the history, which takes a whole core at 10 C. The first tenth of a second went to allocating calls. And 200 clients had four threads at 0.7 C.
 
@@ -36,6 +35,7 @@ The test's slow writes all came while the client was refusing less than a ninth,
 
 ## What failed
 
+- Gathering a busy node's replies for up to 15 ms, to save packets (6d0824aa has it). One pair of runs with 150 clients gained 16%, but on 32 quiet cores 200 clients got 199,000 and 200,000 a second with it, and 205,000 without. It is removed.
 - Lingering for up to 20 ms in the client changed nothing, since its wait follows the quickest replies.
 - A queue of two spans in a lasting overload: only 62% of the caught writes committed in one run.
 - Letting a node take caught writes beyond its total. They look like any other on the wire, so the rule never applied, and the gain that we saw came from the resend alone.
