@@ -70,4 +70,4 @@ On a quiet 32-core machine, unless it says otherwise. [The output](../results/cu
 | 0.1 idle cores a node | 0.20, where 64 groups take 0.14; 0.10 on four cores | d99a0135 | Missed | One tick in five; none ([172](172-fewer-rounds-for-many-groups.md)) |
 | A kill settles in 100 ms | 30 ms; 20 and 62 earlier | d99a0135 | Met | |
 | 30,000 TLS connections in 10 s | 3.0 s | d99a0135 | Met | |
-| That with no election | 7 new terms, of which 4 were handovers just after the founding | d99a0135 | Missed | Only the limit on handshakes of [journal 40](40-shutting-the-doors.md) |
+| That with no election | 7 new terms, of which 4 were handovers just after the founding | d99a0135 | Missed | On four shared cores, [1,000 handshakes](40-shutting-the-doors.md) a second for each core give 15 to 95, and 400 give 56 to 184. A quarter of the crowd gives none there. Clients and nodes compete for the cores. |
