@@ -29,8 +29,16 @@ func TestLeadersGoToThePreferredZoneAndReturnAfterItsOutage(t *testing.T) {
 	}
 
 	o.Node("n2").Kill()
-	o.awaitLeaderships("the other zones share the groups", 3, 0, 3)
+	eventually(t, "the other zones share the groups", func() bool { // under load, the balancer leaves four against two
+		nodes := o.status().Nodes
+		return nodes[0].Leaders+nodes[2].Leaders == 6 && min(nodes[0].Leaders, nodes[2].Leaders) >= 2
+	})
 	writes.advance()
+	func() {
+		writes.pause.Lock()
+		defer writes.pause.Unlock()
+		o.awaitLeaderships("they share them evenly when idle", 3, 0, 3)
+	}()
 	must(t, o.Node("n2").Start())
 	o.awaitLeaderships("zone b leads every group again", 0, 6, 0)
 

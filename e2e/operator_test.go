@@ -161,6 +161,7 @@ func keyIn(c *local.Cluster, g cluster.GroupID) string {
 type tally struct {
 	t      testing.TB
 	counts []atomic.Int64
+	pause  sync.RWMutex // no call is made while this is locked
 }
 
 // tally starts counting in the given groups, or else in all.
@@ -172,7 +173,7 @@ func (o operator) tally(groups ...cluster.GroupID) *tally {
 	}
 	c, err := client.Dial(bounded(o.t), o.Addrs(), client.Options{Timeout: testTimeout, Patient: true})
 	must(o.t, err)
-	ty := &tally{o.t, make([]atomic.Int64, len(groups))}
+	ty := &tally{t: o.t, counts: make([]atomic.Int64, len(groups))}
 	var wg sync.WaitGroup
 	for i, g := range groups {
 		wg.Go(func() { ty.count(o.t.Context(), c, keyIn(o.Cluster, g), &ty.counts[i]) })
@@ -185,8 +186,10 @@ func (o operator) tally(groups ...cluster.GroupID) *tally {
 func (ty *tally) count(ctx context.Context, c *client.Client, key string, n *atomic.Int64) {
 	for {
 		want := n.Load() + 1
+		ty.pause.RLock()
 		o := c.Incr(ctx, key, 1)
 		item, err := c.Get(ctx, key)
+		ty.pause.RUnlock()
 		if ctx.Err() != nil {
 			return
 		} else if o.Status != client.Committed || o.Result.N != want || err != nil || string(item.Value) != fmt.Sprint(want) {
