@@ -13,6 +13,8 @@ Backlogs of 100,000 took 390 and 420 ms, and of 4,000 large writes 383 and 402. 
 ## What is left
 
 - **With 200 clients, 0.7 C is near the limit.** Five nodes on four cores use all of them at any load, since their batches shrink, and the hottest gets only its fifth. Writes take 70 to 100 ms. Refusals began before the fault, and hardly any came in the second after it.
+- **The failures of `prompt` at 3 C** were not read. One of three runs on two cores failed too, with writes that committed 509 ms after the election. At that load many clients refuse too little at a node to take the short span, and rounds averaged 115 and 154 ms.
+  With a target of 50 ms for all senders, such a run had its last verdict at 238 ms, but 0.7 C had up to 165,000 refusals. That machine was noisier.
 - **Large values depose healthy leaders.** Those runs had 24 to 50 elections, where at most 13 are needed. The 1,238 ms had the generator 549 ms behind, which it was only at the start of the surge.
 - **In the first second of a surge,** writes that meet no election take up to 570 ms with small values, and 900 to 1,800 with large ones. On two cores the figure for small values had been 975, and became 507.
 - **The closed loop of 200 clients** was 6% slower than before, and 10 to 24% with large values. That build was traced, gathered replies, and had a day of other changes. The cause was not found.
