@@ -55,9 +55,9 @@ On a quiet 32-core machine, unless it says otherwise. [The output](../results/cu
 |---|---|---|---|---|
 | **A restart within 1.15 times the serving memory** | 0.88 to 0.91 | 20ff8f7c, d99a0135 | Met | |
 | A restart in 1 s for each GB | 0.84 to 0.87 after loading; 1.29 with the longest log | 20ff8f7c | Missed | A deeper read, 1.13; parallel decoding, 1.24 to 1.35; a shorter log, 0.92 |
-| **Twice what fits memory, or disk** | The tests pass, on four cores; but see 1,024 groups in 256 MiB, above | 2e387c3b | Met | |
+| **Twice what fits memory, or disk** | The tests pass, on four cores; but see 1,024 groups in 256 MiB, above | 0aa2c70e | Met | |
 | **1,000 replacements: within 5%** | Rate within the noise; idle traffic +2 to 4% at two minutes of age, and +7% on the first seconds; four cores | 2e387c3b | Met, narrowly | |
-| **DNS slow or down** | The tests pass, on four cores | 2e387c3b | Met | |
+| **DNS slow or down** | The tests pass, on four cores | 0aa2c70e | Met | |
 | 80 grow to 320 in 15 s, none replaced | 1.9 to 2.8 s; none | d99a0135 | Met | |
 | That with no election | 3, 3 and 7 | d99a0135 | Missed | Exact timers, 37, or slack, 16 ([133](133-a-control-plane-that-grows-with-the-change.md)); a survey of all at once, 11, or of 128, 2 to 7. Most follow a suspicion, while 240 starting processes take the cores. |
 | 5 grow to 15: p99 within twice | 3.3 to 4 times in the worst second | d99a0135 | Missed | No pace, 106 ms; eight steps, 55 to 63; four, 57 ([173](173-a-controller-that-timed-out-on-itself.md)) |
