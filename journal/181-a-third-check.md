@@ -1,7 +1,8 @@
 # 181. A third check: rejoining, risky changes and changed tests
 
-A model that wrote none of them checked the commits from 69a0d942 to fb082292. **It found no wrong answer and no lost write.**
+A model that wrote none of them checked the commits from 69a0d942 to 7aa85f99. **It found no wrong answer and no lost write.**
 The commits that only divide types or rename were checked through their tests and planted bugs, and not read line by line.
+Nor were those on suspecting noisy nodes, relays, the controller and the pacing of moves and intakes. After fb082292 the check was by reading and 300 seeds, with no audit.
 
 ## One regression
 
@@ -69,7 +70,7 @@ The judge counts a reply as in line only if that group elects first, or the clie
 
 ## Existing tests that changed
 
-No test function was removed. Two were renamed.
+No test function of 69a0d942 was removed. Two were renamed.
 
 | Commit | Test | Finding |
 |---|---|---|
@@ -87,6 +88,8 @@ No test function was removed. Two were renamed.
 | 05ed3ad0 | TestReplacedSnapshotErodesOnlyOnceItIsDurablyGone | Stricter: it waits for the last step too. |
 | be515929, 9d3593ca, 08e27cfb, 6b37dcef | The proxy's start, the formats, late reads, the pacer | They gained cases. |
 | 4015512d | TestReferenceIsCurrent | It compares the connection flags once, and not for each command. |
+| d1f6e217 | TestLeadersGoToThePreferredZoneAndReturnAfterItsOutage | Looser under load, where it allows four leaders against two. It still demands three each once the writes pause. Only read. |
+| 107bdfaa | TestGatheredRepliesDoNotWaitForAGroupThatIsStuck | Removed with its mechanism, which was an hour old. |
 | Others | | New names, and repeated lines folded into helpers. |
 
 TestIDAheadIsPassedOnOnlyIfNoOtherCopyIsOpen fails without its rule, as journal 175 says.
