@@ -31,6 +31,11 @@ The cost: a load's space comes back in about a minute of writing, not in ten sec
 Snapshots earn three bytes for four of the log's, and 32 MiB a second besides. They now earn the latter only for the time in which no sync has been waiting for over 5 ms.
 The bound on the log's size rests on the first part alone. **This is argued from the last row above, and its gain was not measured by itself**, since a slow disk cannot be had at will there.
 
+## Together
+
+In [three runs in turn](../results/current/closed-loop.txt), write p99 fell from 68, 134 and 99 ms to 58, 103 and 75. **But the median rose from 16 to 22, 34 and 17, and the rate did not rise.**
+Slow stretches are milder and longer. The files took 16 to 17 GB, for 14 to 15. Other changes were in that build too, and the slower freeing is a suspect. The stalls are not mended.
+
 ## Tests
 
 `TestReplacedSnapshotErodesOnlyOnceItIsDurablyGone` waits for the file to be empty, where it waited for one step to be left, which closing used to free. Its checks are the same.

@@ -23,7 +23,7 @@ var paces = []struct {
 	groups, commands float64
 	reactor.Pace
 }{
-	{20, 500, reactor.Pace{Round: 500 * time.Microsecond, Intake: 4500 * time.Microsecond, Share: time.Millisecond}},
+	{20, 500, reactor.Pace{Round: 500 * time.Microsecond, Intake: 4500 * time.Microsecond}},
 	{24, 0, reactor.Pace{Round: 500 * time.Microsecond, Intake: 3 * time.Millisecond, Share: time.Millisecond}},
 	{12, 0, reactor.Pace{Round: 250 * time.Microsecond, Intake: time.Millisecond, Share: 500 * time.Microsecond}},
 	{0, 20, reactor.Pace{Share: 500 * time.Microsecond}},
@@ -34,7 +34,7 @@ var paces = []struct {
 // group that is written to, so it goes by the number of those. A lone client has no wait,
 // nor has one hot group, even beside a quiet sale on many others. Followers count the same groups as their leaders.
 // The slowest pace is for a node so busy that its rounds last milliseconds. Fewer of them then cost no latency.
-// All but the last call loops sooner, which shortens rounds, and lets a hot group's shard run beside the sockets.
+// The others call loops sooner, which shortens rounds, and lets a hot group's shard run beside the sockets.
 type pacer struct {
 	wrote atomic.Uint64 // groupBits, since the window began
 	skew  skew
