@@ -27,6 +27,9 @@ A to C were prototypes, in an earlier sitting. So **E does 42 to 53% of the rate
 - D was chosen first, since it never lost. In a later sitting it did only 421 at 20,000, against 1,780 for 64 groups, with the operations a core of no stretch at all.
   We take it that the nodes saturated below the budget. E has the lower p99 in every column. Its cost is the rate of a closed loop with few requests in flight.
 
+**The prototype's gain has not been seen again.** With E, 1ed0d8aa did 311 against 1,540 in one run on a noisy host: 20%. So the budget may not explain D's 421 either.
+Both runs had many later changes, and began just after a separate stocking. A regression is not ruled out.
+
 **The bottleneck is a round for each group, of writes and of reads.** Only a log and a confirmation that several groups share would remove it.
 
 On four shared cores nothing helps: 30 to 92 against 600, with up to hundreds of elections in the closed loop. Each node reckons with two processors and gets two thirds of one, so it never reaches the budget.

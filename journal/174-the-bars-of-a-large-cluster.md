@@ -66,8 +66,8 @@ On a quiet 32-core machine, unless it says otherwise. [The output](../results/cu
 | 1,000 nodes ready in 30 s | 12 s | d99a0135 | Met | |
 | Idle on 6 cores | 11.5 | d99a0135 | Missed | Fewer wake-ups; echoes for heartbeats ([173](173-a-controller-that-timed-out-on-itself.md)) |
 | A kill costs one election | 1 and 1 | d99a0135 | Met | |
-| 1,024 groups: 70% of the rate of 64 | 42 to 53% | a prototype of 2e387c3b | Missed | Four ways to gather ([172](172-fewer-rounds-for-many-groups.md)) |
+| 1,024 groups: 70% of the rate of 64 | 20% on a noisy host; a prototype did 42 to 53% | 1ed0d8aa | Missed | Four ways to gather ([172](172-fewer-rounds-for-many-groups.md)) |
 | 0.1 idle cores a node | 0.20, where 64 groups take 0.14; 0.10 on four cores | d99a0135 | Missed | One tick in five; none ([172](172-fewer-rounds-for-many-groups.md)) |
 | A kill settles in 100 ms | 30 ms; 20 and 62 earlier | d99a0135 | Met | |
 | 30,000 TLS connections in 10 s | 3.0 s | d99a0135 | Met | |
-| That with no election | 7 new terms, of which 4 were handovers just after the founding | d99a0135 | Missed | On four shared cores, [1,000 handshakes](40-shutting-the-doors.md) a second for each core give 15 to 95, and 400 give 56 to 184. A quarter of the crowd gives none there. Clients and nodes compete for the cores. |
+| That with no election | None in three runs; 7 in an earlier one that began at the founding | 1ed0d8aa | Met | On four shared cores, [1,000 handshakes](40-shutting-the-doors.md) a second for each core give 15 to 95, and 400 give 56 to 184. A quarter of the crowd gives none there. Clients and nodes compete for the cores. |
