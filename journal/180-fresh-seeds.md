@@ -21,6 +21,8 @@ Leaving out the stories, where the seeds are to catch it, makes that 7.2 s, and 
 
 ## What fresh seeds found
 
+Of 28,125 seeds from 1,000,000 up, run on main as it moved from 57cdb466 to 6272b3e0, 2 failed. So did seed 361. None showed a wrong answer or a lost write.
+
 **Seed 1004238: a fresh plain write was cancelled after a cut had healed.** The answer was true, but needless.
 A reading of the leader's clock had waited 420 ms behind the cut. The origin accepted it, since a long way to the leader lengthens leases.
 Once the way was short, the reading's error was more than a whole lease, so the write's deadline had passed when it left. That could last until the next reading, for up to 10 s on an idle node.
