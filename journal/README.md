@@ -147,3 +147,32 @@ Models wrote and checked all of it. An entry describes the code of its time, and
 - [150. A second check of changed tests](150-a-second-check-of-changed-tests.md)
 - [151. Freeing files is what stalls the syncs](151-freeing-files-stalls-syncs.md)
 - [152. Plain names, and no work in an initialiser](152-plain-names.md)
+- [153. In a surge, what was caught goes first](153-what-was-caught-goes-first.md)
+- [154. Judge an overload by the queue, and not by the credit](154-a-queue-not-a-credit.md)
+- [155. Where the bars of overload stand now](155-where-the-bars-stand-now.md)
+- [156. A backlog that would expire](156-a-backlog-that-would-expire.md)
+- [157. The disk after a bulk load](157-the-disk-after-a-bulk-load.md)
+- [158. Stores that miss the cache](158-stores-that-miss-the-cache.md)
+- [159. What limits the closed loop](159-what-limits-the-closed-loop.md)
+- [160. Bulk loading](160-bulk-loading.md)
+- [161. A thread for a busy shard](161-a-thread-for-a-busy-shard.md)
+- [162. A show opens](162-a-show-opens.md)
+- [163. A failover's backlog moves in pieces](163-a-backlog-in-pieces.md)
+- [164. Light loads, many connections, and where the bars of latency stand](164-the-bars-of-latency.md)
+- [165. Elections on noisy machines](165-elections-on-noisy-machines.md)
+- [166. Reads leave a slow leader](166-reads-leave-a-slow-leader.md)
+- [168. Rehearsing the fleet](168-rehearsing-the-fleet.md)
+- [169. Fifteen machines, old against new](169-fifteen-machines-old-against-new.md)
+- [170. In a mild overload, the late writes were sent early](170-late-writes-are-sent-early.md)
+- [171. A regrouped cluster starts above every old group](171-above-every-old-group.md)
+- [172. Fewer rounds for many groups](172-fewer-rounds-for-many-groups.md)
+- [173. A controller that timed out on its own work, and a pace for moves](173-a-controller-that-timed-out-on-itself.md)
+- [174. The bars of a large cluster, run again](174-the-bars-of-a-large-cluster.md)
+- [175. A script's reply in a pipeline, and the audit's other leftovers](175-a-scripts-reply-in-a-pipeline.md)
+- [176. What groups without a leader send](176-what-leaderless-groups-send.md)
+- [177. Two needless waits in a cold election, and the search of a large cluster](177-two-waits-and-a-search.md)
+- [178. Parts that cannot reach the whole](178-parts-that-cannot-reach-the-whole.md)
+- [179. A newcomer tries the manual](179-a-newcomer-tries-the-manual.md)
+- [180. Cheaper seeds, what fresh ones found, and a level for new commands](180-fresh-seeds.md)
+- [181. A third check: rejoining, risky changes and changed tests](181-a-third-check.md)
+- [182. The sale on 320 machines](182-the-sale-on-320-machines.md)
