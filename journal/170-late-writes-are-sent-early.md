@@ -35,6 +35,8 @@ By the benchmark's own count, A had late writes in five runs of six, and the unc
 In the model no rule refused anything up to 1.0 C. At 1.3 C and 40 ms, A and C more than doubled the refusals. B fails TestTheRefusalAfterAnElectionComesAtOneTimeout.
 **The model does not have this bug:** its one bottleneck serves in order, and its last verdict never passed 280 ms.
 
+Ten runs on 32 cores, with 200 clients at 3 C, all missed and rank nothing: the host withheld over half of the processor time, and the generator was 2.5 to 6.5 s behind. There too, 68 to 94% of the slow writes were last sent within 20 ms.
+
 ## The decision
 
 No rule was better by more than the noise, so none is kept, and **P1 stays open.** No test changed.
