@@ -176,3 +176,4 @@ Models wrote and checked all of it. An entry describes the code of its time, and
 - [180. Cheaper seeds, what fresh ones found, and a level for new commands](180-fresh-seeds.md)
 - [181. A third check: rejoining, risky changes and changed tests](181-a-third-check.md)
 - [182. The sale on 320 machines](182-the-sale-on-320-machines.md)
+- [183. The check after the last fix](183-the-check-after-the-last-fix.md)
