@@ -92,23 +92,6 @@ func TestPatientCallersAreNotStarvedByDelayThatIsNotTheirs(t *testing.T) {
 	}
 }
 
-func TestRefusalsEndWithTheSurgeThoughTheWayIsSlow(t *testing.T) {
-	long(t)
-	f := newFleet(1, 1)
-	f.delay, f.way = 3*ms, 80*ms
-	for range 96 {
-		f.join(0)
-	}
-	f.offer(capacity*7/10, 2*time.Second)
-	if got, _ := f.offer(3*capacity, 2*time.Second); got.failed == 0 {
-		t.Fatalf("the surge was no overload: %+v", got)
-	}
-	f.offer(capacity*7/10, 3*time.Second)
-	if got, longest := f.offer(capacity*7/10, time.Second); got.failed > 0 {
-		t.Errorf("%+v, with a queue of %d ms at the node", got, longest)
-	}
-}
-
 func TestOverloadIsServedOrRefusedWithinTwoTimeouts(t *testing.T) {
 	long(t)
 	for _, timeout := range []time.Duration{electionTimeout, 2 * time.Second} {

@@ -27,7 +27,6 @@ func WriteCost(writes, bytes int) int { return 4*writes + bytes/128 }
 type Grant struct {
 	Allowance int           // cost that need not be earned; at least 1
 	Span      time.Duration // for how long served work counts; positive
-	Slack     time.Duration // what the shortest span gains while requests do not queue at the receiver
 }
 
 // Initial returns the grant that a sender assumes until its receiver has named one.
@@ -36,10 +35,9 @@ func Initial() Grant { return Grant{Allowance: 256, Span: longestSpan} }
 // Shortened reports whether the receiver has brought the span near its target, as it does when requests queue there.
 func (g Grant) Shortened() bool { return g.Span < 3*target/2 }
 
-// Shortest returns the grant with the shortest span, but for what disks and links have added to it, and the slack.
-// Without that, a sender whose round is longer than the shortest span would refuse for ever, however idle its receiver.
+// Shortest returns the grant with the shortest span, but for what disks and links have added to it.
 func (g Grant) Shortest() Grant {
-	g.Span = min(g.Span, shortestSpan+g.Slack+max(g.Span-longestSpan, 0))
+	g.Span = min(g.Span, shortestSpan+max(g.Span-longestSpan, 0))
 	return g
 }
 

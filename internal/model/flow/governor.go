@@ -23,9 +23,6 @@ const (
 	shortening  = 50 * time.Millisecond
 	lengthening = 500 * time.Millisecond
 
-	// The slack shrinks as requests queue, and is gone when they do for noSlack, which is less than the shortest span makes them.
-	noSlack = target / 2
-
 	// spread is how many times longer than the quickest write an average request stays in a standing queue, at most.
 	spread = 3
 
@@ -90,7 +87,6 @@ type Governor struct {
 	served                Credit
 
 	shortened time.Duration // what the span lacks of its longest
-	slack     time.Duration
 	halvings  int           // of the allowances
 	writeTime time.Duration // zero if it is not known
 	learnt    time.Duration // the base without load
@@ -133,7 +129,6 @@ func (g *Governor) Observe(now time.Duration, s Sample, outstanding, senders int
 	}
 	g.senders = max(g.senders*kept, float64(senders))
 	g.followQueue(passed)
-	g.fitSlack(passed)
 	g.served.Served(now, 0, s.cost, Grant{Span: g.totalSpan()})
 
 	g.quickest, g.loaded = least(g.quickest, s.quickest), g.loaded || outstanding > 2*g.trust
@@ -194,23 +189,8 @@ func (g *Governor) followQueue(passed time.Duration) {
 	if aim < g.shortened {
 		slowness = lengthening
 	}
-	g.shortened = max(g.shortened+step(aim-g.shortened, passed, slowness), 0)
-}
-
-// fitSlack is followQueue for the slack.
-func (g *Governor) fitSlack(passed time.Duration) {
-	queued := min(max(g.Stay()-g.base(), 0), noSlack)
-	aim := (longestSpan - shortestSpan) * (noSlack - queued) / noSlack
-	slowness := shortening
-	if aim > g.slack {
-		slowness = lengthening
-	}
-	g.slack += step(aim-g.slack, passed, slowness)
-}
-
-// step returns how much of a distance is covered in the time that has passed, with slowness as time constant.
-func step(distance, passed, slowness time.Duration) time.Duration {
-	return time.Duration(float64(distance) * float64(passed) / float64(passed+slowness))
+	step := float64(aim-g.shortened) * float64(passed) / float64(passed+slowness)
+	g.shortened = max(g.shortened+time.Duration(step), 0)
 }
 
 func (g *Governor) span() time.Duration { return g.base() + longestSpan - g.shortened }
@@ -218,7 +198,7 @@ func (g *Governor) span() time.Duration { return g.base() + longestSpan - g.shor
 // Grant returns each sender's grant. It is rounded, so that it seldom changes.
 func (g *Governor) Grant() Grant {
 	halvings := g.halvings + bits.Len(uint(max(g.senders, 1)-1))
-	return Grant{Allowance: max(g.trust>>halvings, 1), Span: g.span().Round(5 * time.Millisecond), Slack: g.slack.Round(15 * time.Millisecond)}
+	return Grant{Allowance: max(g.trust>>halvings, 1), Span: g.span().Round(5 * time.Millisecond)}
 }
 
 // totalSpan returns the time whose work the receiver holds at most.

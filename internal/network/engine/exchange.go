@@ -76,7 +76,7 @@ type receiver struct {
 func (rc *receiver) begin(g *group, cause error) {
 	g.lock(rc.now, cause)
 	g.granted, g.finished = true, rc.ready
-	g.logic.Granted(flow.Grant{Allowance: rc.grant.Allowance, Span: rc.grant.Span + rc.roundTrip, Slack: rc.grant.Slack})
+	g.logic.Granted(flow.Grant{Allowance: rc.grant.Allowance, Span: rc.grant.Span + rc.roundTrip})
 }
 
 func (rc *receiver) reply(x *exchange, r resp.Reply) error {
@@ -238,8 +238,7 @@ func (rc *receiver) push(r resp.Reply) {
 		c.pollTimer.wake()
 	case "credit":
 		allowance, span := int(r.Next().N), time.Duration(r.Next().N)*time.Millisecond
-		slack := time.Duration(r.Next().N) * time.Millisecond // an older node names none
-		rc.grant = flow.Grant{Allowance: max(allowance, 1), Span: max(span, time.Millisecond), Slack: max(slack, 0)}
+		rc.grant = flow.Grant{Allowance: max(allowance, 1), Span: max(span, time.Millisecond)}
 	case "busy":
 		rc.busy = r.Next().N != 0
 	case "map":

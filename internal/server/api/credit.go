@@ -107,7 +107,7 @@ func (p *pipeline) pushGrant() {
 	if grant := in.gate.grant(); in.clientKeeps && p.tagged && grant != in.told {
 		in.told = grant
 		each := grant.PerGroup(p.env.groups, len(p.told.Nodes)).Allowance
-		p.account.add(p.out.extend(appendPush(p.out.buffer(&p.account), "credit", int64(each), grant.Span.Milliseconds(), grant.Slack.Milliseconds())))
+		p.account.add(p.out.extend(appendPush(p.out.buffer(&p.account), "credit", int64(each), grant.Span.Milliseconds())))
 	}
 }
 
