@@ -76,7 +76,7 @@ Holds failed to commit at 3 generators in the first, 207 of the 298 at the slowe
 
 ## What to try
 
-1. **Let the node say that it has no queue.** It names a *slack* of up to 90 ms, which is added to the shortest span, and is gone once requests queue there for 25 ms. This has run only in the model.
+1. **Let the node say that it has no queue.** It names a *slack* of up to 90 ms, which is added to the shortest span, and is gone once requests queue there for 25 ms. It is built, with its test, at cfe3dad6. It has run only in the model, so it is taken back until the overload cases have run with it.
    Its risk is a queue that the node cannot see, as in its sockets or its link. With all of the queue hidden, at 3 C and with 4 to 200 clients, the model's queue grew from about 115 ms to 225, the last verdict after an election from 235 to between 276 and 301, and the slowest write from about 430 to 790.
 2. **Give the floor the sale's packets,** and the generators fewer packets each. Only then is the median the product's.
 3. **Record each client's span, round and state,** and time a burst's first round in parts ([170](170-late-writes-are-sent-early.md)).
