@@ -21,7 +21,7 @@ The generator was late too. One goroutine compressed the history, which takes a 
 
 ## How short a queue
 
-We were told, and believed, that a queue of 145 ms buys nothing. With four clients it buys little: 462,000 a second at a target of 50 ms, against 472,000 at 100, on 32 cores. With hundreds of clients it buys larger packets and batches.
+We believed that a queue of 145 ms buys nothing. With four clients it buys little: 462,000 a second at a target of 50 ms, against 472,000 at 100, on 32 cores. With hundreds of clients it buys larger packets and batches.
 
 | Design | A surge | 0.7 C with 100 clients, three runs |
 |---|---|---|
