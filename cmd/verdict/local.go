@@ -56,7 +56,7 @@ then it comes back as a spare.`,
 	f.IntVar(&cfg.BasePort, "base-port", 7400, "first of the ports used, three a node; 0 picks free ones")
 	// --secure gives a local cluster the TLS and roles of production, to try a client against (no gain was
 	// measured). It is off because the cluster is on loopback, and clients would need its files; it also takes
-	// about 9% more server CPU an operation (results/current.md). See journal/40-shutting-the-doors.md.
+	// up to a fifth more server CPU an operation (results/current.md). See journal/40-shutting-the-doors.md.
 	f.BoolVar(&cfg.Secure, "secure", false, "TLS on every port, and a user for each role; the files go in D/keys")
 	f.DurationVar(&cfg.ElectionTimeout, "election-timeout", local.DefaultElectionTimeout, "silence after which a leader is replaced")
 	f.DurationVar(&cfg.Grace, "grace", 0, "how long a cold start waits for all of a group's replicas (default: as for serve)")

@@ -97,7 +97,7 @@ those files again when they change, and on SIGHUP.`,
 	f.Var((*byteSize)(&cfg.ProcessMemory), "process-memory", "memory that the process may use, if it shares its machine (default: the least of the machine's, its cgroup's and its ulimits)")
 	f.Var((*byteSize)(&cfg.FeedSize), "feed-size", "memory for the latest changes, which CHANGES reads; at most a quarter of the process's (default: 64MiB, or a 64th of that if less)")
 	// TLS keeps strangers from reading the traffic and from passing for nodes (a gain in safety, not measured). It
-	// is off because it needs certificates; it also takes about 9% more server CPU an operation
+	// is off because it needs certificates; it also takes up to a fifth more server CPU an operation
 	// (results/current.md). Turn it on to listen beyond loopback. See journal/40-shutting-the-doors.md.
 	f.StringVar(&cfg.TLSCA, "tls-ca", "", "`file` with the certificate of the authority that signs every node's")
 	f.StringVar(&cfg.TLSCert, "tls-cert", "", "`file` with this node's certificate; turns on TLS for all three ports")
@@ -105,7 +105,7 @@ those files again when they change, and on SIGHUP.`,
 	// --users limits each client to its role (a gain in safety, not measured). It is off because it needs secrets
 	// and TLS. Turn it on to listen beyond loopback. See journal/40-shutting-the-doors.md.
 	f.StringVar(&cfg.Users, "users", "", "`file` of users, from 'verdict user'; clients must then authenticate")
-	// --insecure saves setting up certificates and users, and the 9% of CPU that TLS takes (results/current.md). It
+	// --insecure saves setting up certificates and users, and the CPU that TLS takes (results/current.md). It
 	// is off because anyone who reaches a port can then read, write and administer. Use it only for trials on a
 	// closed network. See journal/40-shutting-the-doors.md.
 	f.BoolVar(&cfg.Insecure, "insecure", false, "listen beyond loopback without TLS or without users")
