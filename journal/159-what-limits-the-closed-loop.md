@@ -49,3 +49,15 @@ So the peak calls a loop after 2 ms again, and only the wait for readers stays. 
 The new build had all of the day's other changes too. About 1,150 writes in each of its runs were not applied at first, which is not explained.
 
 No test was changed.
+
+## That combination is slower
+
+An even closed loop of 20,000 for 3 s, three times in turn on a quiet host. Thousands a second, and for each core-second:
+
+| 69a0d942 | b63d9f26 | db90a976 | 6b37dcef | d5f90de1 | fd60c843 |
+|---|---|---|---|---|---|
+| 1,682, 1,838, 1,836 | 1,831, 1,869, 1,846 | 1,503, 1,883, 1,809 | 1,834, 1,840, 1,817 | 1,879, 1,926, 1,903 | **1,555, 1,683, 1,622** |
+| 131, 147, 146 | 141, 152, 150 | 115, 164, 150 | 133, 157, 151 | 117, 122, 126 | 119, 124, 146 |
+
+So the loss came after 6b37dcef. We guess that calling loops sooner hid it at d5f90de1. The suspects are the wait for readers (53c74ee1), d4472e68, and segments without zeros (223b187b).
+One trial without the first was inconclusive. **This is not mended.**
