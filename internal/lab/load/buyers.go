@@ -1,6 +1,9 @@
 package load
 
-import "time"
+import (
+	"math/rand/v2"
+	"time"
+)
 
 // An order is a Command in brief.
 type order struct {
@@ -17,10 +20,13 @@ type order struct {
 type buyers struct {
 	sale   *Sale
 	worker int
-	rand   dice
 	latest moment   // of the last token
 	show   *section // that the next operation is for, or nil
 	ahead  order    // the next read
+
+	// How many numbers the writes draw depends on their answers. With dice of their own, a seed
+	// alone decides the mix: where each operation goes, whether it is a read, and what it reads.
+	traffic, writes dice
 
 	// followUps go before any new hold, so there are at most a few for each call
 	// that can be in flight. One that expects no token is a refund in its section.
@@ -38,15 +44,23 @@ const (
 	maxParty = 4
 )
 
+// newSeed returns the seed of one worker's buyers. Tests fix it.
+var newSeed = func(part, worker int) uint64 { return rand.Uint64() }
+
+func newBuyers(s *Sale, worker int) buyers {
+	seeds := dice{newSeed(s.cfg.Part, worker)}
+	return buyers{sale: s, worker: worker, traffic: dice{seeds.Uint64()}, writes: dice{seeds.Uint64()}}
+}
+
 // arrive draws where the operation that falls due goes. It reports false if that is a show which has yet to open.
 func (b *buyers) arrive(due moment) bool {
 	sinceOpening := due - b.sale.begins
-	b.show = b.sale.venue.crowded(&b.rand, sinceOpening)
+	b.show = b.sale.venue.crowded(&b.traffic, sinceOpening)
 	return b.show == nil || sinceOpening >= 0
 }
 
 // reads draws whether the next operation is a read.
-func (b *buyers) reads() bool { return b.rand.Float64()*(b.sale.cfg.ReadsPerWrite+1) >= 1 }
+func (b *buyers) reads() bool { return b.traffic.Float64()*(b.sale.cfg.ReadsPerWrite+1) >= 1 }
 
 // nextRead returns the read that it drew last time, so that the ledger has had time to reach the cache.
 func (b *buyers) nextRead() order {
@@ -61,13 +75,13 @@ func (b *buyers) nextRead() order {
 
 func (b *buyers) drawRead() order {
 	n := 1
-	if b.rand.Float64() < b.sale.cfg.MapShare {
+	if b.traffic.Float64() < b.sale.cfg.MapShare {
 		if b.show != nil {
-			return order{kind: Read, seats: showMap(&b.rand, b.show)}
+			return order{kind: Read, seats: showMap(&b.traffic, b.show)}
 		}
 		n = mapSeats
 	}
-	return order{kind: Read, seats: adjacent(&b.rand, b.sale.venue.pick(&b.rand, b.show), n)}
+	return order{kind: Read, seats: adjacent(&b.traffic, b.sale.venue.pick(&b.traffic, b.show), n)}
 }
 
 func (b *buyers) nextWrite(now moment) order {
@@ -82,10 +96,10 @@ func (b *buyers) nextWrite(now moment) order {
 		}
 	}
 	n := 1
-	if b.rand.Float64() < b.sale.cfg.PartyShare {
-		n = 2 + b.rand.IntN(maxParty-1)
+	if b.writes.Float64() < b.sale.cfg.PartyShare {
+		n = 2 + b.writes.IntN(maxParty-1)
 	}
-	return order{kind: Hold, seats: adjacent(&b.rand, b.sale.venue.pick(&b.rand, b.show), n), token: b.newToken(now, false)}
+	return order{kind: Hold, seats: adjacent(&b.writes, b.sale.venue.pick(&b.writes, b.show), n), token: b.newToken(now, false)}
 }
 
 // newToken dates tokens a microsecond apart at least, to keep them distinct.
@@ -97,7 +111,7 @@ func (b *buyers) newToken(now moment, sale bool) token {
 // findRefund aims o at any seat of its section that this process has sold.
 func (b *buyers) findRefund(o *order) bool {
 	first, count := b.sale.venue.seatsAround(o.seats.block)
-	start := b.rand.IntN(count)
+	start := b.writes.IntN(count)
 	for i := range count {
 		seat := first + (start+i)%count
 		o.expected = b.sale.ledger.takeSale(seat)
@@ -113,7 +127,7 @@ func (b *buyers) findRefund(o *order) bool {
 func (b *buyers) won(o order) {
 	switch o.kind {
 	case Hold:
-		switch decision := b.rand.Float64(); {
+		switch decision := b.writes.Float64(); {
 		case decision < confirmShare:
 			b.followUps = append(b.followUps, order{kind: Confirm, seats: o.seats, expected: o.token})
 		case decision < confirmShare+releaseShare:

@@ -10,7 +10,12 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
-func init() { nap = time.Sleep } // the only sleep that a bubble knows
+func init() {
+	nap = time.Sleep // the only sleep that a bubble knows
+
+	// This fixes the mix of operations. Which seats the writes take still varies with the scheduler.
+	newSeed = func(part, worker int) uint64 { return uint64(part)<<32 | uint64(worker)<<16 }
+}
 
 // A fake is a correct store in a map, until a test gives it a flaw. The tests
 // run it in a synctest bubble, where time is exact.
@@ -23,6 +28,7 @@ type fake struct {
 	previous map[string]entry // what each key held before
 	commands int
 	byGroup  [fakeGroups]int
+	writes   [fakeGroups]int64 // without those that stock
 }
 
 type entry struct {
@@ -61,6 +67,9 @@ func (f *fake) Send(cmd *Command, call *Call) {
 	g := cluster.GroupOf(cluster.Slot(cmd.Keys[0]), fakeGroups)
 	f.commands++
 	f.byGroup[g]++
+	if cmd.Kind != Read && cmd.Kind != Stock {
+		f.writes[g]++
+	}
 	answer := Answer{Kind: history.Served}
 	if cmd.Kind == Read {
 		f.read(cmd, call)

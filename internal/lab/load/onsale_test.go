@@ -35,7 +35,10 @@ func TestOnSaleOpensFromIdleAndMoves(t *testing.T) {
 		within(t, "the share of holds that won", ratio(total.HoldsWon, total.Holds), 0.10, 0.16)
 		within(t, "seats in a read", ratio(total.SeatsRead, total.Served), 1.75, 2.15)
 		within(t, "the quiet sale's share", ratio(total.Split.QuietRead.Count(), total.Read.Count()), 0.04, 0.06)
-		within(t, "the show's writes", total.Split.ShowSettle.Count(), 14_000, 15_000)
+		showWrites := store.writes[0] + store.writes[1]
+		within(t, "the show's writes", total.Split.ShowSettle.Count(), showWrites, showWrites)
+		writes := cfg.Rate * cfg.Duration.Seconds() / 3.93
+		within(t, "all writes", float64(showWrites+total.Split.QuietSettle.Count()), 0.97*writes, 1.03*writes)
 		within(t, "the usual write", r.Usual.QuietSettle.Max(), fakeDelay, fakeDelay+tick)
 	})
 }

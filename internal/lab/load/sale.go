@@ -14,7 +14,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -60,7 +59,7 @@ func New(target Target, cfg Config) (*Sale, error) {
 	for i := range cfg.WorkerCount() {
 		s.workers = append(s.workers, &worker{
 			sale: s, index: i,
-			buyers:       buyers{sale: s, worker: i, rand: dice{rand.Uint64()}},
+			buyers:       newBuyers(s, i),
 			orderEncoder: orderEncoder{venue: s.venue, workload: &s.cfg.Workload},
 			meter:        meter{sale: s, sheets: map[int]*sheet{}},
 			inbox:        inbox{clock: s.clock, bell: make(chan struct{}, 1)},

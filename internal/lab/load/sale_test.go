@@ -60,12 +60,21 @@ func TestImpactSeparatesTheWritesThatWereHit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store, cfg := newFake(), small()
 		cfg.Name, cfg.Skew, cfg.ReadsPerWrite, cfg.Warmup, cfg.Interval, cfg.ByGroup = Even, 0, 0, 0, 10*ms, true
+		var writes []Write
+		cfg.Observe = func(w Write) { writes = append(writes, w) }
 		r := sell(t, store, cfg, func() { store.stall(time.Second, 1300*ms, 1) })
 		must(t, r.Err())
 
+		var stalled Latencies // with the interval on either side, which Impact cannot tell apart
+		for _, w := range writes {
+			if due := w.Due.Sub(r.Start); w.Group == 1 && 990*ms <= due && due < 1310*ms {
+				stalled.Record(w.Took)
+			}
+		}
 		hit, others := r.Impact(r.Start.Add(time.Second), r.Start.Add(r.Duration), []cluster.GroupID{1})
 		within(t, "the worst of those hit", hit.Max(), 290*ms, 303*ms)
-		within(t, "their median", hit.Quantile(0.5), 100*ms, 200*ms)
+		within(t, "their number", hit.Count(), stalled.Count(), stalled.Count())
+		within(t, "their median", hit.Quantile(0.5), stalled.Quantile(0.5), stalled.Quantile(0.5))
 		within(t, "the worst of the others", others.Max(), fakeDelay, fakeDelay+tick)
 		within(t, "writes during the stall", hit.Count()+others.Count(), 3000, 3300)
 	})
@@ -208,6 +217,8 @@ func TestAPartThatStocksLateGivesUpBeforeTheOthersSell(t *testing.T) {
 }
 
 func TestHistoryHasEveryWriteAndSampledReads(t *testing.T) {
+	// The shared compressor makes a channel at its first use, which must not belong to a bubble.
+	must(t, new(history.History).Save(filepath.Join(t.TempDir(), "empty")))
 	synctest.Test(t, func(t *testing.T) {
 		path := filepath.Join(t.TempDir(), "history")
 		store, cfg := newFake(), small()
