@@ -17,16 +17,39 @@ const referenceHead = `# The command line
 
 This is what ` + "`verdict COMMAND --help`" + ` prints, and is generated from it. The commands that clients send
 are in [the protocol](protocol.md). A command that fails says why and exits with status 1.
+The subcommands of ` + "`bench`" + ` are left out: see their own help, and [the benchmarks](../compare/README.md).
 
-Every command that connects to a cluster has these *connection flags*:
+Every command that connects to a cluster has these *connection flags*, except that the proxy has no ` + "`--json`" + `.
+A command lists ` + "`--timeout`" + ` again only if its default is different.
 
 `
 
 // connectionFlags matches the lines of help for the flags that say how to reach a cluster. The reference gives them once.
-var connectionFlags = regexp.MustCompile(`(?m)^ +--(addr|tls-ca|user|secret-file) .*\(or \$VERDICT_.*\n`)
+var connectionFlags = regexp.MustCompile(`(?m)^ +--((addr|tls-ca|user|secret-file) .*\(or \$VERDICT_.*|json +print JSON|timeout duration +how long to wait for each answer \(default 10s\))\n`)
+
+func helpText(cmd *cobra.Command) string {
+	var help strings.Builder
+	cmd.SetOut(&help)
+	cmd.Help()
+	return help.String()
+}
+
+// withoutConnectionFlags puts one line in the place of those flags, if help is that of a command that connects to a cluster.
+func withoutConnectionFlags(help string) string {
+	if !strings.Contains(help, "(or $VERDICT_ADDR)") {
+		return help
+	}
+	return connectionFlags.ReplaceAllStringFunc(help, func(line string) string {
+		if strings.Contains(line, "--addr") {
+			return "      (the connection flags)\n"
+		}
+		return ""
+	})
+}
 
 func TestReferenceIsCurrent(t *testing.T) {
 	const path = "../../docs/commands.md"
+	var flags string
 	var index, pages strings.Builder
 	var document func(*cobra.Command)
 	document = func(parent *cobra.Command) {
@@ -36,22 +59,18 @@ func TestReferenceIsCurrent(t *testing.T) {
 			}
 			name := strings.TrimPrefix(cmd.CommandPath(), "verdict ")
 			fmt.Fprintf(&index, "| [`%s`](#%s) | %s |\n", name, strings.ReplaceAll(name, " ", "-"), cmd.Short)
-			fmt.Fprintf(&pages, "\n## %s\n\n```text\n", name)
-			cmd.SetOut(&pages)
-			cmd.Help()
-			pages.WriteString("```\n")
-			document(cmd)
+			help := helpText(cmd)
+			fmt.Fprintf(&pages, "\n## %s\n\n```text\n%s```\n", name, withoutConnectionFlags(help))
+			if name == "status" {
+				flags = strings.Join(connectionFlags.FindAllString(help, -1), "")
+			}
+			if name != "bench" { // its subcommands are for those who develop Verdict
+				document(cmd)
+			}
 		}
 	}
 	document(root)
-	flags := strings.Join(connectionFlags.FindAllString(pages.String(), 4), "")
-	shortPages := connectionFlags.ReplaceAllStringFunc(pages.String(), func(line string) string {
-		if strings.Contains(line, "--addr") {
-			return "      (the connection flags)\n"
-		}
-		return ""
-	})
-	want := referenceHead + flags + "\n| Command | |\n|---|---|\n" + index.String() + shortPages
+	want := referenceHead + flags + "\n| Command | |\n|---|---|\n" + index.String() + pages.String()
 
 	if *update {
 		if err := os.WriteFile(path, []byte(want), 0o644); err != nil {
