@@ -27,7 +27,7 @@ Numbers were compared with the code's constants, and about ten claims of the pro
 | Nothing of the largest cluster, or the settings' ranges | 1,024 nodes, 1,024 groups and nine replicas; an election timeout of 20 ms to a minute; a retention period of up to a year. |
 | Nothing, in the upgrade steps, of the sync mark | A container needs a place for it. |
 
-The changelog also compared unreleased builds with each other. It now lists only what differs from d6876b1.
+The changelog also listed improvements to the proxy, which d6876b1 does not have. Those are gone.
 
 ## Tests
 
