@@ -57,6 +57,10 @@ func TestAnIdleConnectionClosesWithoutAlarm(t *testing.T) {
 
 func TestAReleasedConnectionDeliversWhatWasQueued(t *testing.T) {
 	a, b := pair(t, Config{})
+	a.Send(2, Data, []byte("first"))
+	b.next(t)
+	a.outbound.Clear() // so that no tick counts a slow machine as a silent peer, whose frames are dropped
+
 	frame := bytes.Repeat([]byte("seat"), 1<<20)
 	const frames = 8 // more than the sockets hold
 	for range frames {

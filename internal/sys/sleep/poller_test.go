@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"sync/atomic"
 	"testing"
+	"time"
 )
 
 func TestYieldLetsTheReaderOfAReadyFileRun(t *testing.T) {
@@ -35,6 +36,10 @@ func TestYieldLetsTheReaderOfAReadyFileRun(t *testing.T) {
 		w.Write(token)
 		if p.Yield(); read.Load() == i+1 {
 			prompt++
+		}
+		// Otherwise one thread that loses its core while it wakes the reader would spoil all further rounds.
+		for read.Load() <= i {
+			time.Sleep(time.Millisecond)
 		}
 	}
 	if prompt < rounds/2 { // the scheduler does not always keep the order
