@@ -7,7 +7,6 @@
 //
 // The stages give an order, and are no barriers: a loop takes the next task whatever the
 // others are doing, and a round begins once no task of the last is left to start.
-// Only under a [Pace] does Work wait for the clients that are being read.
 // A further loop is called only for work that would otherwise wait long. See journal 103.
 package reactor
 
@@ -71,7 +70,6 @@ type loop struct {
 	called    chan struct{}
 	since     time.Duration // its task began then
 	slow      bool
-	reads     bool // it counts in [schedule.reading]
 	dismissed bool // it no longer counts as active
 }
 
@@ -164,9 +162,6 @@ func (p *Pool) step(l *loop) bool {
 		p.run(l, t, now)
 		return true
 	}
-	if p.awaitsReaders() { // the last of them goes on with the round
-		return false
-	}
 	if p.polling {
 		if p.hasDeferred() {
 			p.ring()
@@ -184,10 +179,6 @@ func (p *Pool) run(l *loop, t *Task, now time.Duration) {
 	p.running = append(p.running, l)
 	if l.slow {
 		p.slow++
-	}
-	l.reads = t.stage == Intake && !l.slow
-	if l.reads {
-		p.reading++
 	}
 	p.callIfNeeded()
 	p.setWatchdog(now)
@@ -238,9 +229,6 @@ func (p *Pool) stopCounting(l *loop) {
 	p.running = slices.Delete(p.running, i, i+1)
 	if l.slow {
 		p.slow--
-	}
-	if l.reads {
-		p.reading--
 	}
 }
 

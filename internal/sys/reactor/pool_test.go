@@ -185,17 +185,3 @@ func TestClientsAreReadOnceInEachPeriodOfTheWallClock(t *testing.T) {
 		t.Error("input that was left unread waits for the next period")
 	}
 }
-
-func TestPacedWorkWaitsForTheClientsThatAreBeingRead(t *testing.T) {
-	for _, pace := range []Pace{{}, {Intake: time.Millisecond}} {
-		s, work := schedule{pace: pace, round: 1, reading: 1}, &Task{stage: Work}
-		s.add(work)
-		if waits := s.take(1, nil) == nil; waits != (pace.Intake > 0) {
-			t.Errorf("at the pace %+v, waiting is %t", pace, waits)
-		}
-		s.reading = 0
-		if pace.Intake > 0 && s.take(1, nil) != work {
-			t.Error("it still waits after the last reader")
-		}
-	}
-}

@@ -39,7 +39,6 @@ type schedule struct {
 	began       time.Duration // the round, by the wall clock
 	emptied     time.Duration // the beginning of the last round that read all clients, likewise
 	unread      bool          // see [Task.Continue]
-	reading     int           // quick tasks that are reading from clients; see awaitsReaders
 	intakeOpen  bool
 	intakeUntil time.Duration // 0 until the round's first such task
 }
@@ -52,14 +51,11 @@ func (s *schedule) add(t *Task) {
 	}
 }
 
-// take returns the next task for l, or nil if the round has none that can start.
+// take returns the next task for l, or nil if the round has no task left to start.
 func (s *schedule) take(now time.Duration, l *loop) *Task {
 	for stage := range stages {
 		if stage == Intake && !s.keepIntakeOpen(now) {
 			continue
-		}
-		if stage == Work && s.awaitsReaders() {
-			return nil
 		}
 		if stage == Work { // its tasks are few, and each runs once a round, so none is passed over for long
 			s.ready[stage].prefer(l)
@@ -71,10 +67,6 @@ func (s *schedule) take(now time.Duration, l *loop) *Task {
 	}
 	return nil
 }
-
-// awaitsReaders reports whether the later stages must wait. A shard that began before the last
-// readers had ended would make a second round of Raft for the little that they bring.
-func (s *schedule) awaitsReaders() bool { return s.pace.Intake > 0 && s.reading > 0 }
 
 // keepIntakeOpen reports whether the round is to read from another client.
 func (s *schedule) keepIntakeOpen(now time.Duration) bool {
