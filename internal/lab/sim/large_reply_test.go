@@ -84,6 +84,34 @@ func TestABacklogOfReadsIsAnsweredInSeveralTurns(t *testing.T) {
 	})
 }
 
+// The same with 1,000 absent seats in each read. Their answers are short, but each seat must be looked up.
+func TestABacklogOfReadsOfAbsentKeysIsAnsweredInSeveralTurns(t *testing.T) {
+	tellOn(t, 1, 3, 15, func(s *stage) {
+		stuck, answered, most := true, map[time.Duration]int{}, 0
+		s.net.dropIf = func(_, _ cluster.NodeID, m *message.Message) bool {
+			if reply, is := m.Body.(*message.ReadReply); is {
+				for range reply.Items.All() {
+					answered[s.now]++
+				}
+				most = max(most, answered[s.now])
+			}
+			_, check := m.Body.(*message.LeaderCheck)
+			return check && stuck
+		}
+		var reads []*call
+		for _, n := range slices.Repeat(s.nodes[3:], 8) {
+			reads = append(reads, s.plain(n, read(0, slices.Repeat([]string{key(0, "absent")}, 1000)...)))
+		}
+		s.pass(timeout / 5)
+		stuck = false
+		for _, c := range reads {
+			s.expect(c, 0)
+			s.must(!c.Refused, "every read is served")
+		}
+		s.must(most <= len(reads)/2, fmt.Sprintf("no turn answers half of the %d reads, but one answered %d", len(reads), most))
+	})
+}
+
 // A node has a read of 3 MB confirmed in each of eight groups at the same moment. The first group has many more.
 func TestGroupsTakeTurnsToAnswerABacklogOfReads(t *testing.T) {
 	const groups = 8
