@@ -93,7 +93,7 @@ func (a *controlAccess) awaitLead(ctx context.Context, want bool) bool {
 
 func (c *controller) run(ctx context.Context) {
 	for {
-		if err := c.round(ctx); err != nil && ctx.Err() == nil && !errors.Is(err, errConflict) {
+		if err := c.round(ctx); err != nil && ctx.Err() == nil && !errors.Is(err, errNotStored) {
 			c.log.Warn("placement is held up", "err", err)
 		}
 		if !sleep.For(ctx, roundInterval(c.cached())) {

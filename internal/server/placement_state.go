@@ -26,7 +26,7 @@ var (
 )
 
 var (
-	errConflict      = errors.New("another node wrote to the placement group first")
+	errNotStored     = errors.New("the placement group has not stored this: another node wrote first, or the write came too late")
 	errPlacementDown = errors.New("the placement group has no leader that this node can reach; reads and writes do not need it, but changes of placement do. See 'verdict status'")
 )
 
@@ -76,6 +76,20 @@ func (pg *placementGroup) load(ctx context.Context) (*placementState, error) {
 	return a, err
 }
 
+// leaderWait is how long a change waits for the group to have a leader: half of a command's usual --timeout.
+const leaderWait = 5 * time.Second
+
+// awaitLoad is load, but waits out an election.
+func (pg *placementGroup) awaitLoad(ctx context.Context) (*placementState, error) {
+	deadline := time.Now().Add(leaderWait)
+	for {
+		a, err := pg.load(ctx)
+		if err != errPlacementDown || time.Now().After(deadline) || !sleep.For(ctx, pg.electionTimeout()/4) {
+			return a, err
+		}
+	}
+}
+
 func (pg *placementGroup) read(ctx context.Context, keys ...[]byte) ([]command.Item, error) {
 	r := &request.Request{Kind: request.Read, Group: cluster.PlacementGroup, Query: command.NewQuery(nil, command.Values)}
 	for _, key := range keys {
@@ -101,14 +115,18 @@ func (pg *placementGroup) swap(ctx context.Context, key []byte, version uint64, 
 		return fmt.Errorf("the %s would outgrow the size of a value", key)
 	}
 	r := &request.Request{Kind: request.Write, Group: cluster.PlacementGroup, Write: w}
-	if err := pg.node.Do(ctx, r); err != nil || r.Outcome.Status != outcome.Committed {
+	err := pg.node.Do(ctx, r)
+	late := r.Outcome.Reason == outcome.NoLeader || r.Outcome.Reason == outcome.Cancelled
+	if r.Outcome.Status == outcome.NotApplied && late {
+		return errNotStored
+	} else if err != nil || r.Outcome.Status != outcome.Committed {
 		return fmt.Errorf("this may or may not have taken effect: %w", errPlacementDown)
 	}
 	switch r.Outcome.Result.Kind {
 	case value.OK:
 		return nil
 	case value.Nil:
-		return errConflict
+		return errNotStored
 	}
 	return fmt.Errorf("the placement group refused to store the %s", key)
 }
@@ -127,7 +145,7 @@ func (pg *placementGroup) edit(ctx context.Context, change func(*cluster.Map) (*
 	ctx, cancel := context.WithTimeout(ctx, workTimeout)
 	defer cancel()
 	for conflicts := 1; ; conflicts++ {
-		a, err := pg.load(ctx)
+		a, err := pg.awaitLoad(ctx)
 		if err != nil {
 			return nil, err
 		}
@@ -138,7 +156,7 @@ func (pg *placementGroup) edit(ctx context.Context, change func(*cluster.Map) (*
 		if err := pg.swap(ctx, mapKey, a.mapVersion, m); err == nil {
 			pg.announce(ctx, a.m.Version)
 			return a, nil
-		} else if !errors.Is(err, errConflict) {
+		} else if !errors.Is(err, errNotStored) {
 			return nil, err
 		}
 		// Each attempt sends a whole map, and only one of those that are made together can succeed.

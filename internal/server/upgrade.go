@@ -59,7 +59,7 @@ func (in *inspector) upgradeStatus(ctx context.Context, _ none) (Upgrade, error)
 
 func (e *mapEditor) finalizeUpgrade(ctx context.Context, _ none) (Upgrade, error) {
 	found := e.surveys.fullSurvey(ctx)
-	a, err := e.placement.load(ctx) // no folder is pinned while the map could not be changed
+	a, err := e.placement.awaitLoad(ctx) // no folder is pinned while the map could not be changed
 	if err != nil {
 		return Upgrade{}, fmt.Errorf("nothing has changed: %w", err)
 	}
