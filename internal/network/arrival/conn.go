@@ -24,6 +24,9 @@ const (
 
 	// maxTrips is how many round trips a burst is given to show its end.
 	maxTrips = 8
+
+	// A round trip may take five times as long as the least, but at most so much longer. Queues are long just after a cut, when all connections resend.
+	maxJitter = 40 * time.Millisecond
 )
 
 // A Conn is a client's connection that dates its input. It belongs below TLS. [Conn.Seen] is
@@ -188,7 +191,7 @@ func (c *Conn) awaitMore() bool {
 		wait = min(8*trip, 2*trip+100*time.Millisecond)
 	}
 	c.BeforeWait()
-	time.Sleep(wait + min(4*trip, time.Millisecond))
+	time.Sleep(wait + min(4*trip, maxJitter))
 	return c.kernel.Unread() > before
 }
 
