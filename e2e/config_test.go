@@ -96,7 +96,7 @@ func TestOneNodesRetentionFlagForgetsNothing(t *testing.T) {
 	must(t, err)
 	expectText(t, log, "IGNORING --retention 1s")
 	expectText(t, log, "verdict config set retention 1s")
-	expectText(t, o.run("status"), "retention 5m0s")
+	expectText(t, o.statusText(), "retention 5m0s")
 }
 
 func (o operator) expectRetention(want time.Duration) {
@@ -159,7 +159,7 @@ func TestTimeoutsChangeUnderLoad(t *testing.T) {
 	o.refuses("there is no setting", "config", "set", "memory-limit", "8GiB")
 	o.refuses("at least 1s", "config", "set", "retention", "5ms")
 	o.refuses("give a duration", "config", "set", "grace", "5")
-	expectText(t, o.run("status"), "election-timeout 300ms, grace 2s, retention 5m0s, replace-after 0s")
+	expectText(t, o.statusText(), "election-timeout 300ms, grace 2s, retention 5m0s, replace-after 0s")
 }
 
 // Without suspicion a frozen leader is replaced only after the election timeout, so that shows which one the nodes use.
@@ -234,7 +234,7 @@ func TestSettingsOutliveARestartAndABackup(t *testing.T) {
 
 	o = operate(t, local.Config{Dir: dir, Grace: time.Second})
 	same(t, o.Config().ElectionTimeout, 400*time.Millisecond)
-	expectText(t, o.run("status"), "election-timeout 400ms, grace 1s, retention 2h0m0s")
+	expectText(t, o.statusText(), "election-timeout 400ms, grace 1s, retention 2h0m0s")
 
 	// The backup's groups hold a later version of the period than a new cluster has.
 	for flag, want := range map[time.Duration]time.Duration{0: 2 * time.Hour, 3 * time.Hour: 3 * time.Hour} {

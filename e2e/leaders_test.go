@@ -24,7 +24,7 @@ func TestLeadersGoToThePreferredZoneAndReturnAfterItsOutage(t *testing.T) {
 	o.refuses("either a zone or --undo", "prefer")
 	o.run("prefer", "b")
 	o.awaitLeaderships("zone b leads every group", 0, 6, 0)
-	if said := string(o.run("status")); !strings.Contains(said, `Zone "b" is preferred`) {
+	if said := string(o.statusText()); !strings.Contains(said, `Zone "b" is preferred`) {
 		t.Errorf("status says:\n%s", said)
 	}
 

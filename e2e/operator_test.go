@@ -62,6 +62,17 @@ func (o operator) status() (s server.Status) {
 	return s
 }
 
+// statusText waits until status succeeds, which it does not during an election, and returns what it printed.
+func (o operator) statusText() (text []byte) {
+	o.t.Helper()
+	eventually(o.t, "status succeeds", func() bool {
+		var err error
+		text, err = o.Run(bounded(o.t), "status")
+		return err == nil
+	})
+	return text
+}
+
 // gone returns the flag that names every node which does not answer. If flags are given, they say whom to ask.
 func (o operator) gone(flags ...string) string {
 	var s server.Status

@@ -66,7 +66,7 @@ func TestASaleWindsDownAndResumesWhenOutcomesRunOut(t *testing.T) {
 		same(t, sent < 200_000, true)
 	}
 	same(t, c.tallyReplies(50_000, useless, isNoRoom), 50_000)
-	same(t, strings.Contains(string(o.run("status")), "OUT OF ROOM FOR OUTCOMES"), true)
+	same(t, strings.Contains(string(o.statusText()), "OUT OF ROOM FOR OUTCOMES"), true)
 
 	c.expect(first, "REQ", known, "MSET", "{s}1", "ann", "{s}2", "ann", "{s}3", "ann", "{s}4", "ann")
 	same(t, resultOf(c.commit(newID(), "SET", "{s}1", "won", "IFEQ", "ann")), "OK")
@@ -113,7 +113,7 @@ func TestASmallFollowerIsNotOverfilled(t *testing.T) {
 		same(t, keys < 512, true)
 	}
 	same(t, keys > 200, true)
-	same(t, strings.Contains(string(o.run("status")), "OUT OF MEMORY FOR KEYS: "+followers[0].Name+"."), true)
+	same(t, strings.Contains(string(o.statusText()), "OUT OF MEMORY FOR KEYS: "+followers[0].Name+"."), true)
 
 	tiny := o.add()
 	shrink(tiny, "--memory-limit", "8MiB")

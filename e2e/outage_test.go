@@ -57,7 +57,7 @@ func TestCanStopTellsBeforehand(t *testing.T) {
 	same(t, jsonLines[server.StopAnswer](t, out), "[{n2  false [0 1 2 3 65535] []}]")
 	o.run("can-stop", "n3")
 	o.run("can-stop", spare.Name)
-	if text := o.run("status"); !bytes.Contains(text, []byte("down: n3")) || bytes.Contains(text, []byte("lagging")) {
+	if text := o.statusText(); !bytes.Contains(text, []byte("down: n3")) || bytes.Contains(text, []byte("lagging")) {
 		t.Errorf("status:\n%s", text)
 	}
 }

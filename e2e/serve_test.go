@@ -182,7 +182,7 @@ func TestStatusAndPendingNameTheSilent(t *testing.T) {
 	o := operate(t, local.Config{})
 	o.Node("n3").Pause()
 	o.await("all groups miss n3", func(g server.GroupStatus) bool { return slices.Equal(g.Lagging, []string{"n3"}) })
-	if text := o.run("status"); !bytes.Contains(text, []byte("2 of 3 nodes up")) {
+	if text := o.statusText(); !bytes.Contains(text, []byte("2 of 3 nodes up")) {
 		t.Errorf("status:\n%s", text)
 	}
 	var pending server.Pending

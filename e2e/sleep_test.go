@@ -1,8 +1,7 @@
 package e2e
 
 import (
-	"io"
-	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -15,15 +14,15 @@ func TestSleepingGroupsExpireHoldsFailOverAndCatchUp(t *testing.T) {
 	t.Parallel()
 	const groups, hold = 66, 1500 * time.Millisecond
 	o := operate(t, local.Config{Nodes: 3, Replicas: 3, Groups: groups})
-	for _, n := range o.Nodes() {
-		eventually(t, "a group sleeps on "+n.Name, func() bool {
-			reply, err := http.Get("http://" + n.Admin + "/metrics")
-			must(t, err)
-			defer reply.Body.Close()
-			text, _ := io.ReadAll(reply.Body)
-			return strings.Contains(string(text), `"sleep.tick"`)
+	eventually(t, "groups sleep on every node that leads", func() bool { // a node that is short of processor time may lead none
+		leaders := map[string]bool{}
+		for _, g := range o.awaitLeaders().Groups {
+			leaders[g.Leader] = true
+		}
+		return !slices.ContainsFunc(o.Nodes(), func(n *local.Node) bool {
+			return leaders[n.Name] && !strings.Contains(scrape(t, n), `"sleep.tick"`)
 		})
-	}
+	})
 	c, began := dial(t, o.Node("n1").Addr), time.Now()
 	c.commit(newID(), "SET", "held", "ann", "PX", hold.Milliseconds())
 	eventually(t, "the hold ends", func() bool { return c.served("GET", "held") == nil })
@@ -31,7 +30,8 @@ func TestSleepingGroupsExpireHoldsFailOverAndCatchUp(t *testing.T) {
 		t.Errorf("the hold ended after %v", took)
 	}
 
-	paused := o.Node("n2")
+	paused, others := roles(t, o.Cluster, "held")
+	c = dial(t, others[0].Addr)
 	paused.Pause()
 	for g := range cluster.GroupID(groups) {
 		c.commit(newID(), "SET", keyIn(o.Cluster, g), "sold")

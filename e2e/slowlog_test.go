@@ -15,8 +15,12 @@ import (
 // atNodeAndProxy runs a test against each, and gives it a library's client with one connection.
 func atNodeAndProxy(t *testing.T, test func(t *testing.T, addr string, library *redis.Client)) {
 	c := startCluster(t, withoutElections)
-	for name, addr := range map[string]string{"node": c.Addrs()[0], "proxy": startSidecar(t, c).addr} {
+	for _, name := range []string{"node", "proxy"} {
 		t.Run(name, func(t *testing.T) {
+			addr := c.Addrs()[0]
+			if name == "proxy" { // not sooner, since its own reads would be in the node's slow log
+				addr = startSidecar(t, c).addr
+			}
 			library := redis.NewClient(&redis.Options{Addr: addr, ClientName: "gateway", PoolSize: 1, ReadTimeout: testTimeout})
 			defer library.Close()
 			test(t, addr, library)
