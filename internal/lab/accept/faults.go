@@ -38,9 +38,10 @@ func inject(ctx context.Context, p *part, me int, n *node, index int) (err error
 	}
 
 	sleepUntil(ctx, start)
-	p.note(event{Injected: &index})
+	defer p.note(event{Injected: &index}) // a write to a busy disk could let the pending holds arrive first
 	if f.Kind == Freeze || f.Kind == Crash || f.Kind == Kill && f.Pending > 0 {
 		n.signal(syscall.SIGSTOP)
+		stopThreads(n.pid())
 	}
 	switch f.Kind {
 	case Cut:
