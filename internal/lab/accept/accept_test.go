@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhoe/verdict/client"
 	"github.com/tallyhoe/verdict/internal/lab/impact"
 )
 
@@ -72,5 +73,27 @@ func TestEachBarCanBeMissed(t *testing.T) {
 				t.Errorf("%q: also missed %q", want, b.Name)
 			}
 		}
+	}
+}
+
+func TestTheFloorHasAPacketForEachWriteToAConnection(t *testing.T) {
+	for _, c := range []struct{ operations, connections, want int }{{1, 1, 1}, {1, 640, 1}, {25, 640, 24}, {80, 30, 15}} {
+		if got := packetsPerProbe(float64(c.operations), c.connections); got != c.want {
+			t.Errorf("%+v: got %d", c, got)
+		}
+	}
+}
+
+func TestStepsAreThoseOfTheBurstAlone(t *testing.T) {
+	var log stepLog
+	observe := log.watch(client.Options{}).Observe
+	observe(client.Event{Kind: client.Attempted, Node: "s0"})
+	steps := log.during(func() {
+		observe(client.Event{Kind: client.Attempted, Node: "s1"})
+		observe(client.Event{Kind: client.Asked, Node: "s2"})
+		observe(client.Event{Kind: client.Attempted, Node: "s1"})
+	})
+	if len(steps) != 2 || steps[0].What != "sent to s1" || steps[0].Count != 2 || steps[1].What != "asked s2" {
+		t.Errorf("got %+v", steps)
 	}
 }

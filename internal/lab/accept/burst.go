@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallyhoe/verdict/client"
 	"github.com/tallyhoe/verdict/internal/lab/history"
+	"github.com/tallyhoe/verdict/internal/sys/sleep"
 )
 
 // A Burst counts holds, each of a seat of its own, that were sent as their groups' leaders failed.
@@ -34,13 +35,20 @@ type hold struct {
 	outcome    client.Outcome
 }
 
-const burstHoldTime = time.Hour
+const (
+	burstHoldTime = time.Hour
+
+	// burstLag lets the fault strike before the holds are sent, though clocks differ and machines are busy.
+	// It is half of the time after which a leader can be suspected, and counts in the holds' time.
+	burstLag = 10 * time.Millisecond
+)
 
 // sendBurst sends a generator's share of a fault's pending holds, and reads their seats back.
 func sendBurst(ctx context.Context, p *part, me, index int) (err error) {
 	f := &p.run.Faults[index]
 	sleepUntil(ctx, p.run.At(f.At-3*notice))
-	c, err := client.Dial(ctx, p.fleet.seedAddrs(p.run, me, clientPort), p.options)
+	var log stepLog
+	c, err := client.Dial(ctx, p.fleet.seedAddrs(p.run, me, clientPort), log.watch(p.options))
 	if err != nil {
 		return err
 	}
@@ -74,8 +82,9 @@ func sendBurst(ctx context.Context, p *part, me, index int) (err error) {
 			groups[g] = append(groups[g], hold{seat: fmt.Sprintf("%s:%d:%d:%d", tag, index, me, i)})
 		}
 	}
-	sleepUntil(ctx, p.due(f).Add(2*time.Millisecond)) // about the clocks' error
-	sendHolds(c, groups)
+	sleepUntil(ctx, p.due(f))
+	sleep.For(ctx, burstLag)
+	p.note(event{Steps: log.during(func() { sendHolds(c, groups) })})
 
 	b := &Burst{Fault: index}
 	for g, holds := range groups {
@@ -131,7 +140,7 @@ func (b *Burst) judge(ctx context.Context, c *client.Client, record *history.Wri
 		read.Result = append(read.Result, seen)
 		record.Record(h.op())
 		b.Sent++
-		b.Slowest = max(b.Slowest, h.done.Sub(h.sent))
+		b.Slowest = max(b.Slowest, burstLag+h.done.Sub(h.sent))
 		if o.Status == client.Committed {
 			b.Committed++
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"net"
 	"os"
@@ -21,7 +22,7 @@ import (
 // A floor is the latencies of probes, one in six of them a write, while no node runs.
 type floor struct {
 	Bare   load.Latencies `json:"bare"`   // each has the bytes of one operation
-	Loaded load.Latencies `json:"loaded"` // together they have the bytes of the sale, spread evenly
+	Loaded load.Latencies `json:"loaded"` // together they have the bytes and the packets of the sale, spread evenly
 }
 
 // The floor's time has four equal stages. Each leaves its last quarter for late replies.
@@ -77,7 +78,7 @@ func measureFloor(ctx context.Context, p *part, me int) error {
 	r, generators := p.run, len(p.fleet.Generators)
 	ctx, cancel := context.WithDeadline(ctx, r.nodesStart())
 	defer cancel()
-	conns, err := dialProbes(ctx, p, me, max(r.Connections/generators, len(p.fleet.Servers)))
+	conns, err := dialProbes(ctx, p, me, max(r.Connections/generators, len(p.fleet.Servers), p.workers()*min(len(p.fleet.Servers), r.Groups)))
 	if len(conns) == 0 {
 		return err
 	}
@@ -89,7 +90,15 @@ func measureFloor(ctx context.Context, p *part, me int) error {
 	return err
 }
 
+// packetsPerProbe returns how many packets carry the operations that a probe stands for.
+// A generator writes once a millisecond, to each connection that has any.
+func packetsPerProbe(operations float64, connections int) int {
+	chances := float64(connections) * float64(probeEvery) / float64(time.Millisecond)
+	return max(1, int(math.Round(chances*(1-math.Exp(-operations/chances)))))
+}
+
 // sendProbes sends probes that each stand for so many operations, and times them from when they fell due.
+// Empty ones make up those operations' packets. They are answered but not relayed, since a leader sends its followers batches.
 func sendProbes(ctx context.Context, r *Run, stage int, conns []*probeConn, operations float64) (l load.Latencies) {
 	start, length := r.stage(stage)
 	next, _ := r.stage(stage + 1)
@@ -98,6 +107,7 @@ func sendProbes(ctx context.Context, r *Run, stage int, conns []*probeConn, oper
 	}
 	long, short := uint32(min(operations*valueBytes, maxProbeSize)), uint32(min(operations*plainBytes, maxProbeSize))
 	took := make([]atomic.Int64, length/probeEvery)
+	packets := packetsPerProbe(operations, len(conns))
 	for i := range took {
 		due, p := start.Add(time.Duration(i)*probeEvery), probe{Relay: true, Size: short, ReplySize: long}
 		if i%6 == 0 {
@@ -105,7 +115,12 @@ func sendProbes(ctx context.Context, r *Run, stage int, conns []*probeConn, oper
 		}
 		took[i].Store(int64(load.Never))
 		sleepUntil(ctx, due)
-		go conns[rand.N(len(conns))].call(p, func() { took[i].Store(int64(time.Since(due))) })
+		go func() {
+			conns[rand.N(len(conns))].call(p, func() { took[i].Store(int64(time.Since(due))) })
+			for sent := 1; sent < packets && time.Now().Before(next); sent++ {
+				conns[rand.N(len(conns))].send(probe{})
+			}
+		}()
 	}
 	sleepUntil(ctx, next)
 	for i := range took {

@@ -60,8 +60,27 @@ func generate(ctx context.Context, p *part, me int) error {
 	return errors.Join(err, saveResult(p, result.Bytes()))
 }
 
-// workerRate is far below bench's own. One worker did not keep up with 160,000 a second over TLS while its host took half of its time.
-const workerRate = 90_000
+const (
+	// workerRate is far below bench's own. One worker did not keep up with 160,000 a second over TLS while its host took half of its time.
+	workerRate = 90_000
+
+	// workerWindow gives a generator two workers for each server of a closed loop. One held five servers to 2.0M a second, where two reached 2.3M.
+	workerWindow = 10_000
+)
+
+// inFlight returns how many operations each generator keeps open in a closed loop.
+func (p *part) inFlight() int {
+	return max(1, p.run.InFlight*len(p.fleet.Servers)/len(p.fleet.Generators))
+}
+
+// workers returns how many a generator has.
+func (p *part) workers() int {
+	further := int(p.run.Rate/workerRate) / len(p.fleet.Generators)
+	if p.run.Rate == 0 {
+		further = p.inFlight() / workerWindow
+	}
+	return min(1+further, max(1, runtime.NumCPU()/2))
+}
 
 func benchArgs(p *part, me int) []string {
 	r, parts := p.run, len(p.fleet.Generators)
@@ -85,10 +104,9 @@ func benchArgs(p *part, me int) []string {
 		flag("connections", connections)
 	}
 	if r.Rate == 0 {
-		flag("in-flight", max(1, r.InFlight*len(p.fleet.Servers)/parts))
-	} else {
-		flag("workers", min(1+int(r.Rate/workerRate)/parts, max(1, runtime.NumCPU()/2)))
+		flag("in-flight", p.inFlight())
 	}
+	flag("workers", p.workers())
 	if r.History > 0 {
 		flag("record", p.path(saleHistory))
 		flag("sample", r.History)

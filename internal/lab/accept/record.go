@@ -37,6 +37,7 @@ type event struct {
 	Link     float64  `json:"link_mb_per_s,omitempty"`
 	Injected *int     `json:"struck,omitempty"` // by the fault of this index
 	Burst    *Burst   `json:"burst,omitempty"`
+	Steps    []step   `json:"steps,omitempty"` // of the burst that follows
 	Readers  *Readers `json:"readers,omitempty"`
 	Order    *Order   `json:"order,omitempty"`
 	Clients  int      `json:"clients,omitempty"` // connections to a node, before the faults
@@ -123,7 +124,9 @@ type usage struct {
 	Idle        float64 `json:"idle"`
 	Stolen      float64 `json:"stolen"`
 	Retransmits float64 `json:"retransmits"`
-	Sent        float64 `json:"sent"` // bytes, by the interface that has sent most
+	Timeouts    float64 `json:"timeouts"` // after which TCP sent again
+	Sent        float64 `json:"sent"`     // bytes, by the interface that has sent most
+	Packets     float64 `json:"packets"`  // likewise
 	local.Usage
 }
 
@@ -149,11 +152,14 @@ func readUsage(pid int) *usage {
 	interfaces, _ := fs.NetDev()
 	delete(interfaces, "lo")
 	for _, counts := range interfaces {
-		u.Sent = max(u.Sent, float64(counts.TxBytes))
+		u.Sent, u.Packets = max(u.Sent, float64(counts.TxBytes)), max(u.Packets, float64(counts.TxPackets))
 	}
 	if self, err := fs.Self(); err == nil {
 		if snmp, err := self.Snmp(); err == nil && snmp.RetransSegs != nil {
 			u.Retransmits = *snmp.RetransSegs
+		}
+		if netstat, err := self.Netstat(); err == nil && netstat.TCPTimeouts != nil {
+			u.Timeouts = *netstat.TCPTimeouts
 		}
 	}
 	return u

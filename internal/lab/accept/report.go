@@ -47,6 +47,7 @@ type Report struct {
 
 	FloorP50       impact.Millis `json:"floor_p50_ms"`
 	FloorP99       impact.Millis `json:"floor_p99_ms"`
+	LoadedFloorP50 impact.Millis `json:"loaded_floor_p50_ms"`
 	LoadedFloorP99 impact.Millis `json:"loaded_floor_p99_ms"`
 
 	Elections map[string]int `json:"elections"`         // in the sale, by what became of the leader before
@@ -82,6 +83,8 @@ type MachineUsage struct {
 	Cores       float64 `json:"cores"`       // that the node or generator used
 	RSS         int64   `json:"rss_bytes"`   // its most
 	Retransmits float64 `json:"retransmits"`
+	Timeouts    float64 `json:"tcp_timeouts"`
+	Packets     float64 `json:"packets_per_s"`           // that it sent
 	MostSent    float64 `json:"most_sent_mb"`            // in a second
 	Link        float64 `json:"link_mb_per_s,omitempty"` // that it could send, while all servers did
 
@@ -165,7 +168,8 @@ func (r *Report) addEvents(rec *records) {
 			r.Problems = append(r.Problems, name+": "+e.Problem)
 		}
 	})
-	r.FloorP50, r.FloorP99, r.LoadedFloorP99 = quantile(&probes.Bare, 0.5), quantile(&probes.Bare, 0.99), quantile(&probes.Loaded, 0.99)
+	r.FloorP50, r.FloorP99 = quantile(&probes.Bare, 0.5), quantile(&probes.Bare, 0.99)
+	r.LoadedFloorP50, r.LoadedFloorP99 = quantile(&probes.Loaded, 0.5), quantile(&probes.Loaded, 0.99)
 	if probes.Bare.Count() == 0 {
 		r.Problems = append(r.Problems, "the floor was not measured; give it more time")
 	}
@@ -204,10 +208,13 @@ func machineUsage(name string, events []event) MachineUsage {
 			m.Cores += max(0, now.CPUSeconds-then.CPUSeconds)
 			m.MostSent = max(m.MostSent, math.Round((now.Sent-then.Sent)/1e6/max(1, e.At.Sub(last.At).Seconds())))
 			m.Retransmits += now.Retransmits - then.Retransmits
+			m.Timeouts += now.Timeouts - then.Timeouts
+			m.Packets += now.Packets - then.Packets
 		}
 		m.RSS, last = max(m.RSS, now.RSS), e
 	}
 	if seconds > 0 {
+		m.Packets = math.Round(m.Packets / seconds)
 		m.Busy, m.Stolen, m.Cores = math.Round(100*m.Busy/all), math.Round(100*m.Stolen/all), math.Round(100*m.Cores/seconds)/100
 	}
 	return m

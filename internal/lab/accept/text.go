@@ -18,9 +18,10 @@ func (r *Report) Print(out io.Writer, details bool) {
 	fmt.Fprintf(w, "== %s: %d servers, %d generators, %s connections, %s keys, %s, %.0f s\n",
 		r.Run, r.Servers, r.Generators, load.Commas(r.Connections), load.Commas(r.Keys), r.Workload, r.Seconds)
 	fmt.Fprintf(w, "%s writes and %s reads a second; p50 %v ms, p99 %v ms\n", load.Commas(r.Writes), load.Commas(r.Reads), r.P50, r.P99)
-	fmt.Fprintf(w, "floor: p50 %v ms, p99 %v ms; with the sale's bytes, p99 %v ms\n", r.FloorP50, r.FloorP99, r.LoadedFloorP99)
+	fmt.Fprintf(w, "floor: p50 %v ms, p99 %v ms; with the sale's bytes and packets, p50 %v ms, p99 %v ms\n",
+		r.FloorP50, r.FloorP99, r.LoadedFloorP50, r.LoadedFloorP99)
 
-	fmt.Fprintln(w, "\nleast/median/most\tbusy %\tstolen %\tin a second\tcores\tGB\tretransmits\tmost MB/s\tlink MB/s")
+	fmt.Fprintln(w, "\nleast/median/most\tbusy %\tstolen %\tin a second\tcores\tGB\tretransmits\ttimeouts\tpackets/s\tmost MB/s\tlink MB/s")
 	printMachines(w, "servers", r.Machines[:r.Servers])
 	printMachines(w, "generators", r.Machines[r.Servers:])
 	for i := 0; details && i < len(r.Machines); i++ {
@@ -73,9 +74,9 @@ func (s *Span) print(w io.Writer, name string) {
 }
 
 func printMachines(w io.Writer, name string, machines []MachineUsage) {
-	var columns [8][]float64
+	var columns [10][]float64
 	for _, m := range machines {
-		for i, x := range [...]float64{m.Busy, m.Stolen, m.MostStolen, m.Cores, float64(m.RSS/1e8) / 10, m.Retransmits, m.MostSent, m.Link} {
+		for i, x := range [...]float64{m.Busy, m.Stolen, m.MostStolen, m.Cores, float64(m.RSS/1e8) / 10, m.Retransmits, m.Timeouts, m.Packets, m.MostSent, m.Link} {
 			columns[i] = append(columns[i], x)
 		}
 	}

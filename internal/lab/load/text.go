@@ -81,10 +81,14 @@ func (p Progress) String() string {
 		}
 		return Millis(l.Quantile(0.99))
 	}
-	return fmt.Sprintf("%7s  %9s ops/s  read p99 %8s  settle p99 %8s  won %2.0f%%  not applied %d  failed %d  dropped %d  wrong %d",
+	flow := ""
+	if f := p.Flow; f.Refusing || f.Held > 0 || 4*f.Round > f.Span {
+		flow = "  hottest group: " + f.String()
+	}
+	return fmt.Sprintf("%7s  %9s ops/s  read p99 %8s  settle p99 %8s  won %2.0f%%  not applied %d  failed %d  dropped %d  wrong %d%s",
 		either(p.Elapsed > 0, p.Elapsed.Round(time.Second).String(), "warm-up"), Commas(t.ReadsDone+t.WritesDone),
 		p99(&t.Read), p99(&t.Settle), 100*ratio(t.Won, t.Committed),
-		p.Total.NotApplied, p.Total.Unknown+p.Total.Failed, p.Total.Dropped, p.Violations)
+		p.Total.NotApplied, p.Total.Unknown+p.Total.Failed, p.Total.Dropped, p.Violations, flow)
 }
 
 // Commas renders a count for people, as in 2,400,000.

@@ -6,6 +6,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/tallyhoe/verdict/client"
 	"github.com/tallyhoe/verdict/internal/sys/sleep"
 )
 
@@ -15,6 +16,7 @@ type Progress struct {
 	Second     *Tally        // what is known so far of the last second's operations
 	Total      Counts        // of all so far, the warm-up's included
 	Violations int64
+	Flow       client.Flow // of the first Go client, if any, for the hottest group
 }
 
 // Cost is what the measured part of a run took. The servers' is zero if unknown.
@@ -36,6 +38,9 @@ func (s *Sale) watch(ctx context.Context, opens, begins, closes moment) {
 			s.violations.Lock()
 			p.Violations = s.violations.Count
 			s.violations.Unlock()
+			if gateways, ok := s.target.(Gateways); ok {
+				p.Flow = gateways[0].Client.Flow([]byte(s.HottestKey()))
+			}
 			s.cfg.Progress(p)
 		}
 	})
