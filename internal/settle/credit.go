@@ -11,13 +11,11 @@ import (
 
 // Granted reports the grant of the node whose answer follows, with the time of a round trip to it added to the span.
 // The client's own lag is added too, for each way: to send less would not shorten that.
-// But while an overload lasts it takes the least. A long span then saves few requests, and a failover needs short rounds.
+//
+// Refusals must not shorten the span. Only the node can tell its queue from a slow
+// network, and a span that is shorter than a round would cause further refusals.
 func (g *Group[T]) Granted(grant flow.Grant) {
-	if g.lastingOverload() {
-		grant = grant.Shortest()
-	} else {
-		grant.Span += min(2*g.lag, g.timeout())
-	}
+	grant.Span = max(grant.Covering(g.round).Span, grant.Span+min(2*g.lag, g.timeout()))
 	g.grant = grant
 }
 
@@ -45,15 +43,18 @@ func (g *Group[T]) mayGo(now Time, r *Request[T]) bool {
 // hasCredit allows an urgent write twice as much, unless an election has done so already. Busy
 // groups get equal shares of a node, so the hottest would otherwise have all of the wait.
 func (g *Group[T]) hasCredit(now Time, r *Request[T]) bool {
-	used, limit := g.used().cost, g.credit.Limit(now, g.grant)
-	if used < limit || used < 2*limit && r.elected == 0 && g.urgent(now, r) {
+	times := 1
+	if r.elected == 0 && g.urgent(now, r) {
+		times = 2
+	}
+	if g.used().cost < times*g.credit.Limit(now, g.grant) {
 		return true
 	}
-	if !g.pooled(now) || !g.member.spare && now-g.member.at < postInterval {
+	if !g.pooled(now) || !g.member.mayBorrow(times) && now-g.member.at < postInterval {
 		return false
 	}
-	g.post(now, g.member.spare)
-	return g.member.spare
+	g.post(now, g.member.mayBorrow(1))
+	return g.member.mayBorrow(times)
 }
 
 func (g *Group[T]) hasPlace(now Time) bool {
@@ -92,7 +93,7 @@ func (g *Group[T]) post(now Time, wantsPlace bool) {
 // postIfDue is post for a group that keeps its turn if it has something to send.
 func (g *Group[T]) postIfDue(now Time) {
 	if now-g.member.at >= postInterval || g.pending.len == 0 {
-		hasCredit := g.member.spare || g.used().cost < g.credit.Limit(now, g.grant)
+		hasCredit := g.member.mayBorrow(1) || g.used().cost < g.credit.Limit(now, g.grant)
 		g.post(now, g.held.len > 0 && hasCredit && g.pooled(now))
 	}
 }

@@ -31,6 +31,7 @@ type fleet struct {
 
 	delay time.Duration // from serving a request until its answer leaves the node, as for a disk
 	lag   time.Duration // of every answer, on its way to the client
+	way   time.Duration // likewise, but the least round trip does not show it, so no span includes it
 	dead  cluster.NodeID
 
 	// The clients, or the nodes, run only in the second half of each such period.
@@ -237,7 +238,7 @@ func (f *fleet) serve() {
 }
 
 func (f *fleet) reply() {
-	for ; len(f.replies) > 0 && f.replies[0].left+f.lag <= f.now; f.replies = f.replies[1:] {
+	for ; len(f.replies) > 0 && f.replies[0].left+f.lag+f.way <= f.now; f.replies = f.replies[1:] {
 		v := f.replies[0]
 		v.grant.Span += f.lag
 		v.caller.Granted(v.grant)

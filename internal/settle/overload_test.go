@@ -92,6 +92,26 @@ func TestPatientCallersAreNotStarvedByDelayThatIsNotTheirs(t *testing.T) {
 	}
 }
 
+func TestRefusalsEndWithTheSurgeThoughTheNetworkIsSlow(t *testing.T) {
+	long(t)
+	for _, clients := range []int{4, 96} {
+		for _, way := range []time.Duration{80 * ms, 160 * ms} {
+			f := newFleet(1, 1)
+			f.delay, f.way = 3*ms, way
+			for range clients {
+				f.join(0)
+			}
+			if got, _ := f.offer(3*capacity, time.Second); got.failed == 0 {
+				t.Fatalf("the surge was no overload: %+v", got)
+			}
+			f.offer(capacity*7/10, 3*time.Second)
+			if got, longest := f.offer(capacity*7/10, time.Second); got.failed > 0 {
+				t.Errorf("%d clients, %v away: %+v, with a queue of %d ms at the node", clients, way, got, longest)
+			}
+		}
+	}
+}
+
 func TestOverloadIsServedOrRefusedWithinTwoTimeouts(t *testing.T) {
 	long(t)
 	for _, timeout := range []time.Duration{electionTimeout, 2 * time.Second} {

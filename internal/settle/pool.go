@@ -92,7 +92,8 @@ type member struct {
 	round    time.Duration // of the group that was last served
 	queued   int           // requests that all members hold
 	queue    time.Duration // see [Pool.queue]
-	spare    bool          // the pool has credit to lend
+	used     int           // the cost that all members have outstanding
+	credit   int           // the pool's; zero if there is no other member to borrow from
 	overload bool          // it lasts
 	crowded  bool          // a further request would wait long for a place
 }
@@ -148,9 +149,15 @@ func (m *member) post(now Time, outstanding, held load, own service, wants bool)
 	grant.Allowance *= p.groups
 	m.round, m.queued, m.queue = p.latest.round, p.held.requests, p.queue(now)
 	m.at, m.crowded = now, 2*len(p.waiting) > earned+1
-	m.spare = p.groups > 1 && p.outstanding.cost < p.credit.Limit(now, grant)
+	m.used, m.credit = p.outstanding.cost, 0
+	if p.groups > 1 {
+		m.credit = p.credit.Limit(now, grant)
+	}
 	return p.latest
 }
+
+// mayBorrow reports whether the pool has used less than so many times its credit.
+func (m *member) mayBorrow(times int) bool { return m.used < times*m.credit }
 
 // queue returns how long the node would take to serve all that is held, at the better of its latest speed and its usual one.
 func (p *Pool) queue(now Time) time.Duration {

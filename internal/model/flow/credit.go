@@ -35,9 +35,12 @@ func Initial() Grant { return Grant{Allowance: 256, Span: longestSpan} }
 // Shortened reports whether the receiver has brought the span near its target, as it does when requests queue there.
 func (g Grant) Shortened() bool { return g.Span < 3*target/2 }
 
-// Shortest returns the grant with the shortest span, but for what disks and links have added to it.
-func (g Grant) Shortest() Grant {
-	g.Span = min(g.Span, shortestSpan+max(g.Span-longestSpan, 0))
+// Covering returns the grant for a sender whose requests take round. If the receiver names its longest span,
+// it has no queue, and the time is spent on the way. The span is then lengthened, so that the credit can still grow.
+func (g Grant) Covering(round time.Duration) Grant {
+	if g.Span >= longestSpan {
+		g.Span = max(g.Span, min(3*round/2, longestCovering))
+	}
 	return g
 }
 

@@ -19,6 +19,9 @@ const (
 	shortestSpan = 35 * time.Millisecond
 	longestSpan  = 125 * time.Millisecond
 
+	// longestCovering bounds [Grant.Covering]. A full link looks like a slow network, and its queue grows with the span.
+	longestCovering = 200 * time.Millisecond
+
 	// The span follows with these time constants. Senders take a few rounds to respond, so without them it would swing between its bounds.
 	shortening  = 50 * time.Millisecond
 	lengthening = 500 * time.Millisecond
@@ -77,7 +80,6 @@ func least(a, b time.Duration) time.Duration {
 // A span that is shorter than a round starves the receiver, and costs a sender that refuses its excess those requests.
 // While most work is from such senders, requests may therefore queue half as long again, and their stay counts only as far as the
 // quickest write bears it out. A standing queue delays every write, but a host that takes the processor away delays only some.
-// Such a sender shortens the queue itself once it has to refuse requests anyway: see [Grant.Shortest].
 type Governor struct {
 	usual, trust int // the sum of the allowances at the default election timeout, and at the present one
 
