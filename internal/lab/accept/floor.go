@@ -40,7 +40,7 @@ func (r *Run) stage(n int) (start time.Time, length time.Duration) {
 
 const (
 	replicas   = 5
-	probeEvery = 500 * time.Microsecond // at each generator
+	probeEvery = 500 * time.Microsecond // at each generator, or at each server if those are fewer
 
 	// About what an operation of the sale has on the wire.
 	valueBytes, plainBytes = 450, 50
@@ -82,9 +82,10 @@ func measureFloor(ctx context.Context, p *part, me int) error {
 	if len(conns) == 0 {
 		return err
 	}
-	f := &floor{Bare: sendProbes(ctx, r, bareStage, conns, 1)}
+	every := max(probeEvery, probeEvery*time.Duration(generators)/time.Duration(len(p.fleet.Servers)))
+	f := &floor{Bare: sendProbes(ctx, r, bareStage, conns, every, 1)}
 	if r.Rate > 0 {
-		f.Loaded = sendProbes(ctx, r, loadedStage, conns, max(1, r.Rate/float64(generators)*probeEvery.Seconds()))
+		f.Loaded = sendProbes(ctx, r, loadedStage, conns, every, max(1, r.Rate/float64(generators)*every.Seconds()))
 	}
 	p.note(event{Floor: f})
 	return err
@@ -92,24 +93,24 @@ func measureFloor(ctx context.Context, p *part, me int) error {
 
 // packetsPerProbe returns how many packets carry the operations that a probe stands for.
 // A generator writes once a millisecond, to each connection that has any.
-func packetsPerProbe(operations float64, connections int) int {
-	chances := float64(connections) * float64(probeEvery) / float64(time.Millisecond)
+func packetsPerProbe(every time.Duration, operations float64, connections int) int {
+	chances := float64(connections) * float64(every) / float64(time.Millisecond)
 	return max(1, int(math.Round(chances*(1-math.Exp(-operations/chances)))))
 }
 
 // sendProbes sends probes that each stand for so many operations, and times them from when they fell due.
 // Empty ones make up those operations' packets. They are answered but not relayed, since a leader sends its followers batches.
-func sendProbes(ctx context.Context, r *Run, stage int, conns []*probeConn, operations float64) (l load.Latencies) {
+func sendProbes(ctx context.Context, r *Run, stage int, conns []*probeConn, every time.Duration, operations float64) (l load.Latencies) {
 	start, length := r.stage(stage)
 	next, _ := r.stage(stage + 1)
 	if late := time.Since(start); late > 0 { // connecting is no part of the floor
 		start, length = start.Add(late), max(0, length-late)
 	}
 	long, short := uint32(min(operations*valueBytes, maxProbeSize)), uint32(min(operations*plainBytes, maxProbeSize))
-	took := make([]atomic.Int64, length/probeEvery)
-	packets := packetsPerProbe(operations, len(conns))
+	took := make([]atomic.Int64, length/every)
+	packets := packetsPerProbe(every, operations, len(conns))
 	for i := range took {
-		due, p := start.Add(time.Duration(i)*probeEvery), probe{Relay: true, Size: short, ReplySize: long}
+		due, p := start.Add(time.Duration(i)*every), probe{Relay: true, Size: short, ReplySize: long}
 		if i%6 == 0 {
 			p = probe{Relay: true, Sync: true, Size: long, ReplySize: short}
 		}
