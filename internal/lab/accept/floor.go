@@ -173,7 +173,13 @@ func (a *answerer) accept(ctx context.Context, listener net.Listener) {
 			return
 		}
 		c := newProbeConn(ctx, conn)
-		go c.receive(func(p probe) { go a.answer(ctx, c, p) })
+		go c.receive(func(p probe) {
+			if p != (probe{}) {
+				go a.answer(ctx, c, p)
+			} else if c.in.Buffered() == 0 { // what came together is answered together
+				c.send(p)
+			}
+		})
 	}
 }
 
