@@ -54,7 +54,7 @@ func (s *Store) beginDraft(meta disk.SnapshotMeta, base *snapshotFile, most int6
 	d.pages.full, d.paced = d.push, s.planner.wants(meta.Group)
 	_, _ = d.pages.Write(make([]byte, snapshot.HeadSize)) // it cannot fail
 	d.encoder = snapshot.NewWriter(&d.pages, meta)
-	s.planner.begin(meta.Group)
+	s.planner.begin(meta.Group, base != nil)
 	if !s.spawn(func() { d.end(d.save()) }) {
 		d.end(errAborted)
 	}
@@ -233,7 +233,7 @@ func (d *draft) writePart(file vfs.File, chain snapshot.Chain) (snapshot.Chain, 
 // writePage adds data to the written bytes of the part that begins at start.
 func (d *draft) writePage(file vfs.File, data []byte, start, written int64) error {
 	if d.paced && !d.store.logThrottle.on.Load() {
-		d.store.pacer.wait(len(data))
+		d.store.pacer.wait(d.cost(len(data)))
 	}
 	ahead := min(stretch, d.store.space.Load().free/16, d.most-written)
 	if written%stretch == pageSize && ahead > 0 { // a part of one page needs neither
@@ -244,6 +244,14 @@ func (d *draft) writePage(file vfs.File, data []byte, start, written int64) erro
 	n, err := file.WriteAt(vfs.Pad(data), start+written)
 	d.store.snapshotWritten.Add(int64(n))
 	return err
+}
+
+// cost returns what the pacer is to charge for so many bytes.
+func (d *draft) cost(bytes int) int {
+	if d.base != nil && d.store.planner.catchingUp.Load() {
+		return bytes / catchUpFactor
+	}
+	return bytes
 }
 
 // finish cuts the padding from a file, and syncs it.

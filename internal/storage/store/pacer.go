@@ -8,6 +8,9 @@ import (
 // idlePace is the bytes a second that snapshots get beside an idle log.
 const idlePace = 32 << 20
 
+// catchUpFactor is how many times faster deltas go while they catch up; see [planner].
+const catchUpFactor = 4
+
 // quickSync is the time beyond which a sync of the log is taken to be waiting for a busy disk.
 const quickSync = 5 * time.Millisecond
 

@@ -24,12 +24,19 @@ const (
 // Under even load all groups come to need one at the same moment. So it starts
 // early, and gives the groups evenly spaced turns that end as the log reaches
 // its budget. Once spaced, they stay so.
+//
+// If the log passes its budget by a quarter, as in a bulk load, deltas catch up: more are written
+// at once, and faster. Putting them off would save little, since new keys must be written in any case,
+// and it would leave a long log to be cut and freed under the load that follows. See journal 193.
 type planner struct {
 	budget  func() int64
 	crowded *atomic.Bool                             // the log waits for snapshots, so more are asked for at once
 	wanted  [(math.MaxUint16 + 1) / 64]atomic.Uint64 // a bit for each group
 
+	catchingUp atomic.Bool
+
 	mu      sync.Mutex
+	deltas  bool // the latest snapshot is one, so the next will probably be too
 	view    wal.View
 	asked   map[cluster.GroupID]uint64 // the segment in which each wanted group was first asked
 	ended   map[cluster.GroupID]uint64 // the segment in which each group's last snapshot ended
@@ -49,7 +56,12 @@ func (p *planner) wants(g cluster.GroupID) bool { return p.wanted[g/64].Load()&(
 
 func (p *planner) see(v wal.View) { p.update(func() { p.view = v }) }
 
-func (p *planner) begin(g cluster.GroupID) { p.update(func() { p.writing[g]++ }) }
+func (p *planner) begin(g cluster.GroupID, delta bool) {
+	p.update(func() {
+		p.writing[g]++
+		p.deltas = delta
+	})
+}
 
 func (p *planner) end(g cluster.GroupID) {
 	p.update(func() {
@@ -65,6 +77,8 @@ func (p *planner) update(change func()) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	change()
+	overrun := len(p.view.Holds) > 0 && p.view.Holds[0].Age > p.budget()*5/4
+	p.catchingUp.Store(overrun && p.deltas)
 	asked := p.choose()
 	for g := range p.asked {
 		if _, still := asked[g]; !still {
@@ -80,7 +94,7 @@ func (p *planner) update(change func()) {
 func (p *planner) choose() map[cluster.GroupID]uint64 {
 	asked := map[cluster.GroupID]uint64{}
 	now, slots := p.view.Segment, atOnce
-	if p.crowded.Load() {
+	if p.crowded.Load() || p.catchingUp.Load() {
 		slots = room.MostSnapshots
 	}
 	for _, h := range p.view.Holds[:due(p.view.Holds, p.budget())] {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/core/disk"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/room"
 	"github.com/tallyhoe/verdict/internal/storage/vfs/crashfs"
 	"github.com/tallyhoe/verdict/internal/storage/wal"
 )
@@ -77,6 +78,36 @@ func TestTurnsAreSpread(t *testing.T) {
 		}
 		if got := due(holds, budget); got != c.due {
 			t.Errorf("of %v, %d are due, want %d", c.ages, got, c.due)
+		}
+	}
+}
+
+func TestOnlyDeltasCatchUpWithALogThatHasRunOver(t *testing.T) {
+	const groups, budget = 20, 1600
+	for _, c := range []struct {
+		age          int64
+		delta        bool
+		atOnce, cost int
+	}{
+		{budget * 5 / 4, true, atOnce, pageSize},
+		{2 * budget, true, room.MostSnapshots, pageSize / catchUpFactor},
+		{2 * budget, false, atOnce, pageSize},
+	} {
+		s := new(Store)
+		s.planner.init(func() int64 { return budget })
+		view := wal.View{Segment: 9}
+		for g := range cluster.GroupID(groups) {
+			view.Holds = append(view.Holds, wal.Hold{Group: g, Age: c.age})
+		}
+		s.planner.see(view)
+		s.planner.begin(0, c.delta)
+		delta, whole := draft{store: s, base: new(snapshotFile)}, draft{store: s}
+		if n, cost := 1+len(s.planner.asked), delta.cost(pageSize); n != c.atOnce || cost != c.cost || whole.cost(pageSize) != pageSize {
+			t.Errorf("%+v: %d are written at once, and a page costs a delta %d and a whole one %d", c, n, cost, whole.cost(pageSize))
+		}
+		s.planner.see(wal.View{Segment: 10})
+		if delta.cost(pageSize) != pageSize {
+			t.Errorf("%+v: deltas still hurry once the log is cut", c)
 		}
 	}
 }
