@@ -188,13 +188,21 @@ func (rc *recoverer) lastingOutages(ctx context.Context, req RecoverRequest) (_ 
 
 func losesWrites(o placement.Outage) bool { return o.Remedy == placement.AcceptLoss }
 
-func (rc *recoverer) outagesAfter(ctx context.Context, wait time.Duration, req RecoverRequest) (_ []placement.Outage, v placement.View, _ error) {
-	if !sleep.For(ctx, wait) {
-		return nil, v, ctx.Err()
+// outagesAfter surveys the groups after wait. For a while, it surveys again if it has met an ordinary election.
+func (rc *recoverer) outagesAfter(ctx context.Context, wait time.Duration, req RecoverRequest) ([]placement.Outage, placement.View, error) {
+	for deadline := time.Now().Add(wait + leaderWait); sleep.For(ctx, wait); wait = rc.electionTimeout() {
+		m, v := rc.surveys.view(ctx)
+		if time.Now().After(deadline) || !slices.ContainsFunc(placement.Outages(m, v), ordinaryElection) {
+			outages, err := placement.OutagesToRecover(m, v, req.Groups)
+			return outages, v, err
+		}
 	}
-	m, v := rc.surveys.view(ctx)
-	outages, err := placement.OutagesToRecover(m, v, req.Groups)
-	return outages, v, err
+	return nil, placement.View{}, ctx.Err()
+}
+
+// ordinaryElection reports whether o's group can elect at once, with no grace period.
+func ordinaryElection(o placement.Outage) bool {
+	return o.Electing() && o.Votes(placement.Trusted) >= o.Members.Majority()
 }
 
 func planRecovery(m *cluster.Map, o placement.Outage) Recovery {
