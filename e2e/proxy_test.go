@@ -19,6 +19,7 @@ import (
 	"github.com/redis/rueidis"
 
 	"github.com/tallyhoe/verdict/internal/lab/local"
+	"github.com/tallyhoe/verdict/internal/model/lease"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/network/auth"
 )
@@ -122,9 +123,24 @@ func TestProxyRepliesAsANodeDoes(t *testing.T) {
 	// These answers are larger than the room that either server first gives them.
 	large := strings.Repeat("x", 1<<20-1)
 	get, grow := []any{"GET", "{l}0"}, []any{"APPEND", "{l}0", "y"}
-	compare([]any{"MSET", "{l}0", large, "{l}1", large, "{l}2", large, "{l}3", large[100:]})
+	for _, c := range []*conn{node, proxy} {
+		eventually(t, "the largest plain write is in time", func() bool {
+			same(t, c.served("EXISTS", "{l}0"), 0)
+			sent := time.Now()
+			reply := c.do("MSET", "{l}0", large, "{l}1", large, "{l}2", large, "{l}3", large[100:])
+			if reply != "OK" && !refusedAsLate(reply, sent) {
+				t.Fatalf("after %v, it got %v", time.Since(sent), reply)
+			}
+			return reply == "OK"
+		})
+	}
 	compare(get, []any{"STRLEN", "{l}1"}, get, grow, get, grow, []any{"MGET", "{l}0", "{l}1", "{l}2", "{l}3", "{l}0"})
 	compare([]any{"MULTI"}, get, []any{"DEL", "{l}0"}, get, []any{"EXEC"})
+}
+
+// refusedAsLate reports whether reply refuses a plain write whose lease can have ended, as that of a large one does on a busy machine.
+func refusedAsLate(reply any, sent time.Time) bool {
+	return (reply == errorReply("NOTAPPLIED no-leader") || isError(reply, "NOTREADY")) && time.Since(sent) >= lease.Bound
 }
 
 func TestProxySplitsReadsOverSlots(t *testing.T) {
@@ -338,24 +354,35 @@ func TestAProxyKeepsTheOrderOfLargeWritesAndReadsInTurn(t *testing.T) {
 	seed := rand.Uint64()
 	rnd := rand.New(rand.NewPCG(seed, 0))
 	addr := startSidecar(t, startCluster(t, local.Config{Groups: 1})).addr
-	values := map[string]any{}
-	for round := range 10 * *proxyFaults {
+	values := map[any]any{}
+	for round, whole := 0, 0; whole < 10**proxyFaults; round++ {
 		var commands [][]any
-		var want []any
 		for i := range 60 {
 			key := fmt.Sprint("{k}", rnd.IntN(3))
 			if rnd.IntN(2) == 0 {
-				commands, want = append(commands, []any{"GET", key}), append(want, values[key])
+				commands = append(commands, []any{"GET", key})
 				continue
 			}
-			values[key] = fmt.Sprint(round, " ", i, strings.Repeat("x", rnd.IntN(1<<(5*rnd.IntN(5)))*9/10))
-			commands, want = append(commands, []any{"SET", key, values[key]}), append(want, "OK")
+			value := fmt.Sprint(round, " ", i, strings.Repeat("x", rnd.IntN(1<<(5*rnd.IntN(5)))*9/10))
+			commands = append(commands, []any{"SET", key, value})
 		}
+		sent, late := time.Now(), false
 		c := dial(t, addr)
 		for i, got := range typedReplies(c, commands) {
-			if got.Value != want[i] {
-				t.Fatalf("seed %d, round %d, command %d: got %.60v, want %.20v", seed, round, i, got.Value, want[i])
+			switch command := commands[i]; {
+			case command[0] == "GET" && got.Value == values[command[1]]:
+			case command[0] == "SET" && got.Value == "OK":
+				values[command[1]] = command[2]
+			case command[0] == "SET" && refusedAsLate(got.Value, sent):
+				late = true
+			default:
+				t.Fatalf("seed %d, round %d, command %d: a %s of a key with %.20v got %.60v", seed, round, i, command[0], values[command[1]], got.Value)
 			}
+		}
+		if !late {
+			whole++
+		} else if round > 10*(whole+1) {
+			t.Fatalf("seed %d: only %d rounds of %d had no late write", seed, whole, round+1)
 		}
 		c.Close()
 	}
