@@ -2,6 +2,7 @@ package socket
 
 import (
 	"net"
+	"sync"
 	"syscall"
 	"time"
 )
@@ -23,6 +24,39 @@ func (i Inspector) control(f func(fd uintptr)) (closed bool) {
 	return i.raw != nil && i.raw.Control(f) != nil
 }
 
+// A query gets a value from a socket. It reuses its closures, because just after a pause every read asks.
+type query[T any] struct {
+	get   func(fd uintptr) T
+	calls sync.Pool
+}
+
+type queryCall[T any] struct {
+	run    func(fd uintptr)
+	result T
+}
+
+var (
+	inputQuery  = query[Input]{get: input}
+	unreadQuery = query[int]{get: unread}
+)
+
+func (q *query[T]) ask(i Inspector) (result T) {
+	c, _ := q.calls.Get().(*queryCall[T])
+	if c == nil {
+		c = q.newCall()
+	}
+	i.control(c.run)
+	result, c.result = c.result, result // leaves zero, for a socket that cannot be asked
+	q.calls.Put(c)
+	return result
+}
+
+func (q *query[T]) newCall() *queryCall[T] {
+	c := new(queryCall[T])
+	c.run = func(fd uintptr) { c.result = q.get(fd) }
+	return c
+}
+
 // Input is what TCP knows of a connection's recent past.
 type Input struct {
 	Segments  uint32        // of data, that have arrived
@@ -34,16 +68,10 @@ type Input struct {
 }
 
 // Input is zero for anything but TCP.
-func (i Inspector) Input() (in Input) {
-	i.control(func(fd uintptr) { in = input(fd) })
-	return in
-}
+func (i Inspector) Input() Input { return inputQuery.ask(i) }
 
 // Unread returns how many bytes have arrived and wait to be read.
-func (i Inspector) Unread() (n int) {
-	i.control(func(fd uintptr) { n = unread(fd) })
-	return n
-}
+func (i Inspector) Unread() int { return unreadQuery.ask(i) }
 
 // Acknowledge sends the acknowledgement that TCP may be delaying.
 func (i Inspector) Acknowledge() { i.control(acknowledge) }
