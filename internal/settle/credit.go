@@ -86,7 +86,11 @@ func (g *Group[T]) post(now Time, wantsPlace bool) {
 	}
 	latest := g.member.post(now, used, held, service{g.grant, g.round, g.busy}, wantsPlace)
 	if latest.at > g.busy && g.outstanding.requests == 0 && g.route.led() { // it waits only for the others
-		g.grant, g.round, g.busy = latest.grant, latest.round, latest.at
+		g.grant, g.round = latest.grant, latest.round
+		if oldest := g.pending.first; oldest != nil {
+			g.noteGap(max(g.busy, oldest.Started), latest.at)
+		}
+		g.busy = latest.at
 	}
 }
 

@@ -316,11 +316,16 @@ func (g *Group[T]) orphan(r *Request[T]) {
 
 // noteProgress notes that the group has served a request that was out for took.
 func (g *Group[T]) noteProgress(now Time, took time.Duration) {
-	if now-g.busy > g.cfg.ElectionTimeout && !g.overloaded() { // or else the gap was only a long round
-		g.resumed = now
-	}
+	g.noteGap(g.busy, now)
 	g.round = max(took, g.round-(now-g.progress)/2)
 	g.progress, g.busy = now, now
+}
+
+// noteGap notes a time in which the leader served nothing. A long one was an outage.
+func (g *Group[T]) noteGap(from, to Time) {
+	if to-from > g.cfg.ElectionTimeout && !g.overloaded() { // or else the gap was only a long round
+		g.resumed = max(g.resumed, to)
+	}
 }
 
 // bury handles node's answer to an orphan, or to a needless copy of a request.

@@ -96,3 +96,24 @@ func TestASilentLeadersGroupsStillShareItsPlaces(t *testing.T) {
 	b.Tick(a.now + resolution)
 	b.expect()
 }
+
+func TestAnOutageThatEndsForAnotherGroupFirstIsNotTakenForAnOverload(t *testing.T) {
+	a, b := pooled(t)
+	for _, s := range []*story{a, b} {
+		s.Granted(flow.Grant{Allowance: 1, Span: flow.Initial().Span})
+	}
+	b.SetView(b.now, View{1: {Silent: true}, 2: {Silent: true}, 3: {Silent: true}})
+	for range 20 {
+		b.submit('b', b.byDefault())
+	}
+	b.wait(5 * electionTimeout)
+
+	a.now = b.now
+	a.submit('a', read)
+	a.Served(a.now, a.ticket("n1 GET a"))
+	b.SetView(b.now, View{})
+	b.wait(electionTimeout)
+	if b.hasEnded("b") || b.count("n1 REQ b") == 0 {
+		t.Errorf("the writes that waited in the outage were refused, or none was sent: %q", b.lines)
+	}
+}
