@@ -43,14 +43,6 @@ func (c *cluster) failDisk(n *node) {
 	shutDown(n.disk)
 }
 
-func shutDown(disk string) {
-	const shutdown, noLogFlush = 0x8004587d, 2 // EXT4_IOC_SHUTDOWN, and its flag
-	root, err := os.Open(disk)
-	must(err)
-	defer root.Close()
-	must(unix.IoctlSetPointerInt(int(root.Fd()), shutdown, noLogFlush))
-}
-
 // failedDisk fills every disk but for 400 MiB, and then a leader's fails. It is mended only after the others have had to serve without it.
 func failedDisk(c *cluster) {
 	for _, n := range c.members {
@@ -68,47 +60,6 @@ func failedDisk(c *cluster) {
 		c.restart(nodes[0])
 		wait(2)
 	}
-}
-
-// remount mounts the disks of nodes that are down again.
-func (c *cluster) remount(nodes ...*node) {
-	wait(0.5) // for a node's second process to end
-	for _, n := range nodes {
-		_, err := command("sh", "-c", `umount "$0" && mount -o loop "$0.img" "$0"`, n.disk)
-		must(err)
-	}
-}
-
-// unsynced cuts the power so that the disks drop what was not synced: of all nodes, of a majority while
-// the others are behind, and of two. At last only the disks of a bare majority lose it, and the sync marks stay.
-func unsynced(c *cluster) {
-	cutPower := func(kill func(...*node), nodes []*node) {
-		c.freeze(nodes...)
-		for _, n := range nodes {
-			shutDown(n.disk)
-		}
-		kill(nodes...)
-		c.remount(nodes...)
-	}
-	for _, cut := range []struct{ nodes, behind int }{{5, 0}, {3, 2}, {2, 0}, {5, 0}} {
-		nodes := c.pick()
-		behind := nodes[cut.nodes:][:cut.behind]
-		c.freeze(behind...)
-		wait(0.7)
-		cutPower(c.kill, nodes[:cut.nodes])
-		c.thaw(behind...)
-		c.restart(nodes[:cut.nodes]...)
-		wait(1)
-	}
-	nodes := c.pick()
-	c.kill(nodes[3:]...)
-	for _, count := range []int{1, 3} {
-		wait(1)
-		cutPower(c.killProcesses, nodes[:count])
-		c.restartInBareMajority(nodes[:count], nodes[3])
-	}
-	wait(1)
-	c.restart(nodes[3:]...)
 }
 
 // endSale settles the sale's writes, and lets every replica learn of them. No loss can then excuse a wrong answer about them.
