@@ -106,6 +106,26 @@ func TestProxyNamesAnUnknownWrite(t *testing.T) {
 	p.awaitPage("/metrics", `verdict_proxy_writes_total{outcome="unknown"} 2`)
 }
 
+// A library that gives up sends its whole pipeline again. If each round had its own timeout, this one would take ten minutes.
+func TestAPipelinesTimeoutsDoNotAddUpInAProxy(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, local.Config{Nodes: 1})
+	node, p := c.Nodes()[0], startSidecar(t, c, "--timeout", "1s")
+	conn := dial(t, p.addr)
+	round := [][]any{{"GET", "a"}, {"EVAL", "return redis.call('INCR', KEYS[1])", 1, "a"}, {"MGET", "a", "b"}, {"INCR", "b"}}
+	node.Pause()
+	defer time.AfterFunc(testTimeout, func() { conn.Close() }).Stop()
+	replies := typedReplies(conn, slices.Repeat(round, 300))
+	node.Resume()
+	for _, reply := range replies {
+		code, _, _ := strings.Cut(fmt.Sprint(reply.Value), " ")
+		if !slices.Contains([]string{"REFUSED", "NOTAPPLIED", "UNKNOWN"}, code) {
+			t.Fatalf("got %v from a frozen cluster", reply.Value)
+		}
+	}
+	same(t, conn.served("GET", "{a}untouched"), nil)
+}
+
 // The proxy and two nodes of five still hear each other, and each gets a DEL, while the other three sell the seats.
 func TestALateWriteDoesNotOutliveACutWithAMinority(t *testing.T) {
 	heavy(t)

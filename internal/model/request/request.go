@@ -43,7 +43,8 @@ type Request struct {
 	Parts    []*Request    // Write, if it is a sequence
 	Lease    lease.Lease   // Write, if its client has given it no ID
 
-	Came time.Duration // Write, Fate: the node notes here when it got the request, by its running time
+	Waited time.Duration // behind requests of its source that were not served; only a proxy heeds it
+	Came   time.Duration // Write, Fate: the node notes here when it got the request, by its running time
 
 	Outcome    outcome.Outcome // Write, Fate
 	RetryAfter time.Duration   // a hint that goes with NotApplied
@@ -61,6 +62,11 @@ type Request struct {
 
 // NoSlot is the Slot of a request that has no one slot, or no order to keep.
 const NoSlot = -1
+
+// Unserved reports whether r has ended for want of a leader's answer.
+func (r *Request) Unserved() bool {
+	return r.Refused || r.Outcome.Reason == outcome.CutOff || r.Outcome.Reason == outcome.NoLeader
+}
 
 // LacksResponse reports whether r's outcome has a response that was left out. See [Fetch].
 func (r *Request) LacksResponse() bool {

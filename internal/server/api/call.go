@@ -37,6 +37,7 @@ type call struct {
 	weight        int           // in its connection's backlog
 	load          int32         // in its group's, on a tagged connection
 	work          int32         // as charged to its credit
+	came          time.Duration // see delay
 	began         time.Duration // when it was last run
 	kept          int           // bytes that its form keeps
 	overcommitted int64         // see overcommit
@@ -98,7 +99,7 @@ func (k *call) begin(batch []*request.Request) []*request.Request {
 	for i := range k.reqs {
 		r := &k.reqs[i]
 		r.Owner, r.Items, r.Refused, r.Skipped = owner, r.Items[:0], false, false
-		r.Source, r.Slot = k.pipeline.id, int16(k.slot)
+		r.Source, r.Slot, r.Waited = k.pipeline.id, int16(k.slot), k.pipeline.delay.of(k)
 		k.pipeline.usedGroups.add(r.Group)
 		batch = append(batch, r)
 	}
@@ -132,6 +133,7 @@ func (p *pipeline) newCall(size int, f form) *call {
 		k.buf, k.one[0].Items = nil, nil
 	}
 	k.pipeline, k.class, k.form, k.slot, k.reqs = p, class, f, noSlot, k.one[:]
+	k.came = p.delay.came
 	return k
 }
 

@@ -50,6 +50,7 @@ type pipeline struct {
 	fetchingAside int64 // bytes that tagged calls are fetching, which have left the queue
 
 	intake    intake
+	delay     delay
 	account   account
 	guess     guess
 	loads     []groupLoad // if tagged
@@ -214,6 +215,7 @@ func (p *pipeline) collect(k *call) {
 		return
 	}
 	p.logIfSlow(k)
+	p.delay.noteEnd(k, p.now)
 	if k.work > 0 && !k.request().Skipped {
 		p.releaseCredit(k)
 	}

@@ -8,6 +8,7 @@ package proxy
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
@@ -29,6 +30,15 @@ type upstream struct {
 	leases  *leases
 	dates   *dates
 	counts  *counts
+	failing []atomic.Bool // by group: its last request got no answer from a leader
+}
+
+// spent returns how much of its timeout r has used up. It keeps enough to be served, unless its own group is failing.
+func (up *upstream) spent(r *request.Request) time.Duration {
+	if r.Waited == 0 || up.failing[r.Group].Load() {
+		return r.Waited
+	}
+	return min(r.Waited, up.timeout*9/10)
 }
 
 // Map has no news to give, since a proxy has no tagged connections.
@@ -46,7 +56,7 @@ func (b *backend) Submit(reqs []*request.Request) {
 			parts = reqs[i : i+1]
 		}
 		for _, r := range parts {
-			r.Came = now
+			r.Came = now - up.spent(r)
 			switch {
 			case r.Kind == request.Withdraw: // leases end a lost client's plain writes, and the timeout all else
 				r.Owner.Finished(r)

@@ -197,5 +197,8 @@ func (b *batch) finishWrite(r *request.Request, report engine.Report, response [
 
 func (b *batch) finish(r *request.Request) {
 	b.up.counts.add(r)
+	if failing := &b.up.failing[b.group]; failing.Load() != r.Unserved() {
+		failing.Store(r.Unserved())
+	}
 	r.Owner.Finished(r)
 }

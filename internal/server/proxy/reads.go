@@ -87,7 +87,7 @@ func split(whole *request.Request, groups int) (parts []*request.Request) {
 		part := s.parts[slot]
 		if part == nil {
 			part = &request.Request{
-				Kind: request.Read, Group: cluster.GroupOf(slot, groups), Slot: int16(slot), Source: whole.Source, Owner: s,
+				Kind: request.Read, Group: cluster.GroupOf(slot, groups), Slot: int16(slot), Source: whole.Source, Waited: whole.Waited, Owner: s,
 				Query: command.NewQuery(nil, whole.Query.Kind()),
 			}
 			part.Query.SetLimit(whole.Query.Limit())
