@@ -52,7 +52,7 @@ func (p *Pool) stayIfBusy(l *loop, t *Task, began, took time.Duration) {
 	t.usage.add(began+took, took)
 	others := int(p.dedicated.Load())
 	hasProcessor := (others+1)*processorsForOne <= p.limit+others
-	if t.usage.share < dedicateAt || !hasProcessor || p.pace.Intake > slowestIntake {
+	if !hasProcessor || !p.deservesThread(t, dedicateAt) {
 		return
 	}
 	runtime.LockOSThread()
@@ -62,12 +62,17 @@ func (p *Pool) stayIfBusy(l *loop, t *Task, began, took time.Duration) {
 	p.dismiss(l)
 	for busy := t.usage.began; t.usage.began-busy < releaseAfter; {
 		p.runOrRest(t)
-		if t.usage.share >= releaseAt {
+		if p.deservesThread(t, releaseAt) {
 			busy = t.usage.began
 		}
 	}
 	p.dedicated.Add(-1)
 	p.limit++
+}
+
+// deservesThread reports whether t runs for at least such a share of the time, at a pace that lets it leave the rounds.
+func (p *Pool) deservesThread(t *Task, least float64) bool {
+	return t.usage.share >= least && p.pace.Intake <= slowestIntake
 }
 
 func (p *Pool) runOrRest(t *Task) {

@@ -30,4 +30,7 @@ func TestABusyTaskLosesNoWakeAsItGetsAThreadAndGivesItBack(t *testing.T) {
 		runUntil(true, usageWindow)
 		runUntil(false, 0)
 	}
+	runUntil(true, usageWindow)
+	p.SetPace(Pace{Intake: 2 * slowestIntake})
+	runUntil(false, usageWindow)
 }
