@@ -17,13 +17,16 @@ func (b *groupBits) add(g cluster.GroupID) { *b |= 1 << (g % 64) }
 // paceWindow is the time in which a pacer counts groups.
 const paceWindow = 2 * time.Millisecond
 
+// peakPace is for a node that keeps two or three loops busy. Its writes go with every second intake; see [gatherer].
+var peakPace = reactor.Pace{Round: 500 * time.Microsecond, Intake: 3 * time.Millisecond, Share: 500 * time.Microsecond, Loops: 3}
+
 // paces lists the pace for at least so many groups written to and commands taken in a window, the slowest first.
 // All periods are multiples of the shortest, so the rounds of nodes that choose differently still keep in step.
 var paces = []struct {
 	groups, commands float64
 	reactor.Pace
 }{
-	{20, 500, reactor.Pace{Round: 500 * time.Microsecond, Intake: 4500 * time.Microsecond}},
+	{15, 500, peakPace},
 	{24, 0, reactor.Pace{Round: 500 * time.Microsecond, Intake: 3 * time.Millisecond, Share: time.Millisecond}},
 	{12, 0, reactor.Pace{Round: 250 * time.Microsecond, Intake: time.Millisecond, Share: 500 * time.Microsecond}},
 	{0, 20, reactor.Pace{Share: 500 * time.Microsecond}},
@@ -33,11 +36,11 @@ var paces = []struct {
 // A pacer chooses how long work gathers. What gathering saves is rounds of Raft, one for each
 // group that is written to, so it goes by the number of those. A lone client has no wait,
 // nor has one hot group, even beside a quiet sale on many others. Followers count the same groups as their leaders.
-// The slowest pace is for a node so busy that its rounds last milliseconds. Fewer of them then cost no latency.
-// The others call loops sooner, which shortens rounds, and lets a hot group's shard run beside the sockets.
+// Under load, loops are called sooner, which shortens rounds, and lets a hot group's shard run beside the sockets.
 type pacer struct {
-	wrote atomic.Uint64 // groupBits, since the window began
-	skew  skew
+	wrote  atomic.Uint64 // groupBits, since the window began
+	skew   skew
+	atPeak atomic.Bool
 
 	began            time.Duration
 	groups, commands float64 // in a window, of late
@@ -52,6 +55,14 @@ func (p *pacer) note(wrote groupBits) {
 	}
 }
 
+// writePeriod returns the period of a [gatherer]. Any goroutine may call it.
+func (p *pacer) writePeriod() time.Duration {
+	if p.atPeak.Load() {
+		return 2 * peakPace.Intake
+	}
+	return 0
+}
+
 // update reports whether the pace has changed.
 func (p *pacer) update(now time.Duration) (changed bool) {
 	windows := float64(now-p.began) / float64(paceWindow)
@@ -64,10 +75,16 @@ func (p *pacer) update(now time.Duration) (changed bool) {
 	p.commands = p.skew.update(windows, weight)
 	p.began = now
 
+	pace := p.choose(now)
+	changed, p.pace = pace != p.pace, pace
+	p.atPeak.Store(pace == peakPace)
+	return changed
+}
+
+func (p *pacer) choose(now time.Duration) reactor.Pace {
 	pace, stretched := p.stretcher.pace(now)
 	if stretched {
-		changed, p.pace = pace != p.pace, pace
-		return changed
+		return pace
 	}
 	for _, choice := range paces {
 		if p.skew.hot && choice.Intake > 0 {
@@ -78,9 +95,8 @@ func (p *pacer) update(now time.Duration) (changed bool) {
 			needed = 0.75
 		}
 		if p.groups >= needed*choice.groups && p.commands >= needed*choice.commands {
-			changed, p.pace = choice.Pace != p.pace, choice.Pace
-			break
+			return choice.Pace
 		}
 	}
-	return changed
+	return reactor.Pace{}
 }

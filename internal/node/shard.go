@@ -39,13 +39,14 @@ type shard struct {
 	world *world.World
 	host  *host.Host
 
-	mail   mail
-	frames frames
-	keep   int // bytes of frames between turns
-	disk   shardDisk
-	health healthCopy
-	alarm  time.Duration // the elapsed time for which the task's alarm is set
-	closed bool
+	mail     mail
+	gatherer gatherer
+	frames   frames
+	keep     int // bytes of frames between turns
+	disk     shardDisk
+	health   healthCopy
+	alarm    time.Duration // the elapsed time for which the task's alarm is set
+	closed   bool
 
 	measuredAt time.Duration
 	rejoining  []cluster.GroupID
@@ -183,6 +184,7 @@ func (s *shard) deliver() {
 		s.host.Down(node)
 	}
 	s.mail.downs = nil
+	s.gather()
 	commands := 0
 	for i, req := range s.mail.requests {
 		last := len(s.mail.requests) - 1
@@ -192,6 +194,17 @@ func (s *shard) deliver() {
 	}
 	s.node.pacer.skew.note(s.index, commands)
 	s.mail.requests = emptied(s.mail.requests)
+}
+
+// gather leaves in the mail the requests that are due.
+func (s *shard) gather() {
+	period := s.node.pacer.writePeriod()
+	if s.closed {
+		period = 0
+	}
+	if period > 0 || len(s.gatherer.held) > 0 {
+		s.mail.requests = s.gatherer.pass(s.mail.requests, s.node.loops.RoundBegan(), period)
+	}
 }
 
 // report tells the rest of the node what the turn has shown.
@@ -229,6 +242,9 @@ func (s *shard) planNextTurn(more bool, durable disk.Ticket) {
 	wait := s.host.NextTick() - now.Running
 	if waits {
 		wait = min(wait, recheck)
+	}
+	if len(s.gatherer.held) > 0 {
+		wait = min(wait, max(time.Until(s.gatherer.ends), 0))
 	}
 	if alarm := now.Elapsed + wait; alarm != s.alarm {
 		s.alarm = alarm

@@ -212,9 +212,9 @@ func (p *Pool) run(l *loop, t *Task, now time.Duration) {
 
 // callIfNeeded gets help if the ready tasks would wait long, or nobody would look at the sockets.
 func (p *Pool) callIfNeeded() {
-	backlog, quick := p.backlog(), p.active-p.slow
+	quick := p.active - p.slow
 	unattended := quick == 0 && (!p.polling || p.hasReady())
-	if p.active >= p.limit || !unattended && backlog <= p.pace.share()*time.Duration(quick) {
+	if p.active >= p.limit || !unattended && !p.pace.needsLoop(p.backlog(), p.active, quick) {
 		return
 	}
 	if p.waitsUntil != 0 {

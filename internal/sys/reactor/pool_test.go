@@ -185,3 +185,10 @@ func TestClientsAreReadOnceInEachPeriodOfTheWallClock(t *testing.T) {
 		t.Error("input that was left unread waits for the next period")
 	}
 }
+
+func TestAPaceCallsOnlyItsFirstLoopsSooner(t *testing.T) {
+	pace := Pace{Share: share / 4, Loops: 3}
+	if !pace.needsLoop(share, 2, 2) || pace.needsLoop(2*share, 3, 1) || !pace.needsLoop(4*share, 3, 3) {
+		t.Error("a third loop is for a short backlog, and a fourth only for a long one")
+	}
+}

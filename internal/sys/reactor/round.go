@@ -18,9 +18,25 @@ type Pace struct {
 	Round  time.Duration // at most one round begins in each such period
 	Intake time.Duration // and at most one of them reads from clients
 	Share  time.Duration // the waiting work for which a further loop is called; 0 for the usual
+	Loops  int           // if not 0, the usual share holds once so many are active
 }
 
 func (p Pace) share() time.Duration { return cmp.Or(p.Share, share) }
+
+// needsLoop reports whether a backlog is too much for the active loops, of which so many are in quick tasks.
+func (p Pace) needsLoop(backlog time.Duration, active, quick int) bool {
+	if p.Loops > 0 && active >= p.Loops {
+		return backlog > share*time.Duration(active)
+	}
+	return backlog > p.share()*time.Duration(quick)
+}
+
+// RoundBegan returns when the latest round began, by the wall clock.
+func (p *Pool) RoundBegan() time.Time {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return time.Unix(0, int64(p.began))
+}
 
 // SetPace sets the pace from the next round on.
 func (p *Pool) SetPace(pace Pace) {
