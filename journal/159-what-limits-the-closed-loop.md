@@ -60,4 +60,4 @@ An even closed loop of 20,000 for 3 s, three times in turn on a quiet host. Thou
 | 131, 147, 146 | 141, 152, 150 | 115, 164, 150 | 133, 157, 151 | 117, 122, 126 | 119, 124, 146 |
 
 So the loss came after 6b37dcef. We guess that calling loops sooner hid it at d5f90de1. The suspects are the wait for readers (53c74ee1), d4472e68, and segments without zeros (223b187b).
-One trial without the first was inconclusive. **This is not mended.**
+One trial without the first was inconclusive. [Entry 190](190-two-causes-of-a-slower-closed-loop.md) finds the cause.
