@@ -51,8 +51,10 @@ func TestAClientOnASlowNetworkStopsRefusingWhenASurgeHasEnded(t *testing.T) {
 		}
 	}
 	defer open.Wait()
-	eventually(t, "the client refuses a surge", func() bool {
-		write(20)
+	batch := 0
+	eventually(t, "the client refuses a growing surge", func() bool {
+		batch++
+		write(20 + batch/10)
 		return refused.Load() > 200
 	})
 	// 400 writes a second need three times the allowance.
