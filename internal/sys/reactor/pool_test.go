@@ -163,6 +163,22 @@ func TestARoundReadsFromClientsForOnlySoLong(t *testing.T) {
 	}
 }
 
+// A client that is left waits for a whole round, which takes 30 ms or more on a node that is short of cores.
+func TestARoundReadsHundredsOfClientsBeforeItWorks(t *testing.T) {
+	var s schedule
+	const clients, each = 200, 50 * time.Microsecond
+	s.add(&Task{stage: Work})
+	for range clients {
+		s.add(&Task{stage: Intake})
+	}
+	s.beginRound(1)
+	for i := range time.Duration(clients) {
+		if s.take(1+i*each, nil).stage != Intake {
+			t.Fatalf("only %d were read", i)
+		}
+	}
+}
+
 func TestClientsAreReadOnceInEachPeriodOfTheWallClock(t *testing.T) {
 	s := schedule{pace: Pace{Intake: 100}}
 	client := &Task{stage: Intake}

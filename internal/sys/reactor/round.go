@@ -6,8 +6,9 @@ import (
 	"time"
 )
 
-// intakeFor is for how long a round starts tasks that read from clients, unless they have gathered for longer. The others keep their places for the next.
-const intakeFor = 2 * time.Millisecond
+// A round reads every client that is ready. Nothing times a request that is left unread, so credit would not bound that queue.
+// Only after intakeFor, when heartbeats are due, do the rest keep their places for the next round.
+const intakeFor = 20 * time.Millisecond
 
 const longestWait = time.Minute
 
@@ -94,7 +95,7 @@ func (s *schedule) keepIntakeOpen(now time.Duration) bool {
 			s.emptied = s.began
 		}
 	case s.intakeUntil == 0:
-		s.intakeUntil = now + max(intakeFor, s.pace.Intake-2*s.pace.Round)
+		s.intakeUntil = now + intakeFor
 	default:
 		s.intakeOpen = now < s.intakeUntil
 	}
