@@ -13,6 +13,9 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
+// maxAppend is the size at which an append takes no more entries.
+const maxAppend = 1 << 20
+
 // A raftNode is the library's node. [Replica.drain] takes its output.
 type raftNode struct {
 	id         cluster.ReplicaID
@@ -61,7 +64,7 @@ func newRaftNode(v view) raftNode {
 		DisableProposalForwarding: true,
 		AsyncStorageWrites:        true,
 
-		MaxSizePerMsg:            1 << 20,
+		MaxSizePerMsg:            maxAppend,
 		MaxCommittedSizePerReady: 256 << 10, // a few milliseconds of applying
 
 		// These exceed what a ledger lets into the log uncommitted, so that a
