@@ -86,7 +86,7 @@ func (rp *reporter) report(_ context.Context, req reportRequest) (report, error)
 func (rp *reporter) summarise(r replica.Report) placement.Replica {
 	summary := placement.Replica{
 		Group: r.Group, Term: r.Term, Members: r.Members, Applied: r.Applied, Floor: r.Floor,
-		Keys: int64(r.KV.Keys), Bytes: r.KV.Bytes, Work: writeCost*r.Writes + r.Reads, Leading: r.Leading, Strained: r.Strained,
+		Keys: int64(r.KV.Keys), Bytes: r.KV.Bytes, Work: writeCost*r.Writes + r.Reads, Leading: r.Leading, Strained: r.Strained, Queued: r.Queued,
 		ID: r.Replica, Doubt: r.Doubt, Stale: r.Stale, Behind: r.Behind, NoRoom: r.NoRoom, Last: r.Last, Acked: r.Acked, LatestTime: r.LatestTime,
 	}
 	summary.Retention = time.Duration(r.Retention) * time.Millisecond

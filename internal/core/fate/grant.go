@@ -43,6 +43,12 @@ func (g *granter) serve(b *Batch) {
 	}
 }
 
+// Queued reports whether writes have lately stayed much longer than disks and links explain.
+func (l *Ledger) Queued() bool {
+	timeout := l.w.ElectionTimeout
+	return l.w.Since(l.used) < 5*timeout && l.granter.governor.Stay() > 2*l.w.Health.WriteTime()+timeout/8
+}
+
 // newGranter gives a group its share of what a node takes on trust.
 func newGranter(w *world.World) granter {
 	own := flow.Grant{Allowance: flow.Trust}.PerGroup(w.Groups, len(w.Nodes))

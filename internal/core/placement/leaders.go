@@ -29,6 +29,7 @@ const (
 // distance between those two marks is what keeps a steady load free of elections.
 // After replicas have moved, any imbalance counts once. Only the favoured [candidates] receive a group.
 // It waits while many disks are slow: an election takes four writes in a row.
+// And it gives nothing for balance to a node that is overloaded, which would serve the group no better.
 //
 // Where nodes are weak, the balance may soon be upset again. Transfers for its sake are then rationed.
 type Balancer struct {
@@ -174,11 +175,15 @@ func (b *Balancer) weigh(m *cluster.Map, v View) *scale {
 	}
 	weights, loaded := weigh(len(rates), measure{rates, idleRate})
 	s := &scale{m: m, v: v, weights: weights, nodes: map[cluster.NodeID]float64{}, slack: noise, allowed: len(weights)}
+	overloaded := v.overloaded(rates)
 	for g := range weights {
 		id := cluster.GroupID(g)
 		l := leadership{candidates: v.candidates(m, id), leader: v.Group(id).Leader}
 		l.receivers = slices.DeleteFunc(l.favoured(), func(n cluster.NodeID) bool { return l.rank(n) > l.rank(l.leader) })
 		l.misplaced = len(l.receivers) > 0 && l.rank(l.receivers[0]) < l.rank(l.leader)
+		if !l.misplaced {
+			l.receivers = slices.DeleteFunc(l.receivers, overloaded)
+		}
 		s.groups = append(s.groups, l)
 		s.nodes[l.leader] += weights[g]
 	}
@@ -186,6 +191,19 @@ func (b *Balancer) weigh(m *cluster.Map, v View) *scale {
 		s.slack = tolerance * max(1, float64(len(m.Groups))/float64(len(m.Nodes)))
 	}
 	return s
+}
+
+// overloaded returns the test of whether most of a node's work as a leader is in groups whose writes queue.
+func (v View) overloaded(rates []float64) func(cluster.NodeID) bool {
+	led, queued := map[cluster.NodeID]float64{}, map[cluster.NodeID]float64{}
+	for g, rate := range rates {
+		seen := v.Group(cluster.GroupID(g))
+		led[seen.Leader] += rate
+		if seen.Lead.Queued {
+			queued[seen.Leader] += rate
+		}
+	}
+	return func(n cluster.NodeID) bool { return 2*queued[n] > led[n] }
 }
 
 // hasVacancy reports whether a node leads less than half of its share, as one does that is lost or has just come back.

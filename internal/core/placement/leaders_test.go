@@ -130,6 +130,40 @@ func TestLeadersStayWhileDisksAreSlow(t *testing.T) {
 	}
 }
 
+func TestAnOverloadedNodeIsGivenNoGroupForBalance(t *testing.T) {
+	b := &balancing{model: newModel(t, unzoned(5), 64, 5)}
+	b.run(5, idle)
+	rate := func(g int) float64 { // most groups are idle, and must not hide the queues of the rest
+		if g == 0 {
+			return 100_000
+		} else if g < 15 {
+			return 5_000
+		}
+		return 0
+	}
+	b.queued = func(cluster.NodeID) bool { return true }
+	if n := b.run(20, rate); n != 0 {
+		t.Errorf("%d transfers while every node is overloaded", n)
+	}
+	hot := b.m.Groups[0].Leader
+	b.queued = func(n cluster.NodeID) bool { return n == hot }
+	if b.run(20, rate) == 0 {
+		t.Error("the only overloaded node is not relieved")
+	}
+}
+
+func TestAHealedNodeGetsItsShareFromOverloadedOnes(t *testing.T) {
+	b := &balancing{model: newModel(t, unzoned(5), 64, 5)}
+	busy := func(int) float64 { return 5_000 }
+	b.queued, b.down[2] = func(cluster.NodeID) bool { return true }, true
+	b.run(5, busy)
+	b.down[2] = false
+	b.run(2, busy)
+	if b.spread(ledBy) > 2 {
+		t.Errorf("the nodes lead %v", b.leaderships())
+	}
+}
+
 func TestAHealedNodeHasItsShareBackAtTheSecondLook(t *testing.T) {
 	b := &balancing{model: newModel(t, unzoned(5), 64, 5)}
 	b.down[2] = true

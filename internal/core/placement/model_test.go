@@ -17,6 +17,7 @@ type model struct {
 	m        *cluster.Map // its members and leaders are the truth
 	down     map[cluster.NodeID]bool
 	strained bool
+	queued   func(cluster.NodeID) bool // nil for none
 	work     map[cluster.GroupID]uint64
 	sick     cluster.NodeID
 	behind   cluster.NodeID // its replica of group 0 is
@@ -38,7 +39,7 @@ func newModel(t *testing.T, zones []string, groups, replicas int) *model {
 		first, _ := g.Members.ByID(election.Favourite(id, g.Members))
 		g.Leader, g.Term = first.Node, 1
 	}
-	return &model{t, m, map[cluster.NodeID]bool{}, false, map[cluster.GroupID]uint64{}, 0, 0}
+	return &model{t, m, map[cluster.NodeID]bool{}, false, nil, map[cluster.GroupID]uint64{}, 0, 0}
 }
 
 func unzoned(nodes int) []string { return make([]string, nodes) }
@@ -91,6 +92,7 @@ func (c *model) reports() (reports []Report) {
 				continue
 			}
 			r := Replica{ID: member.Replica, Group: id, Term: g.Term, Members: g.Members, Applied: g.Members.Epoch, Work: c.work[id], Leading: g.Leader == n.ID, Strained: c.strained}
+			r.Queued = c.queued != nil && c.queued(n.ID) && r.Work > 0
 			r.Behind = n.ID == c.behind && id == 0
 			for _, x := range g.Members.List {
 				if r.Leading && !c.down[x.Node] {
