@@ -30,13 +30,15 @@ type scenario struct {
 	harm     harm // for measureOverload
 	harmKind history.FaultKind
 
-	once      bool // whatever Config.Count says
-	byName    bool // no set includes it
-	slowDisks bool
-	loopback  bool // it needs no namespaces
-	forwarded bool // its client cannot reach the leader
-	zoned     bool
-	zoneDelay time.Duration
+	once         bool // whatever Config.Count says
+	byName       bool // no set includes it
+	slowDisks    bool
+	loopback     bool // it needs no namespaces
+	forwarded    bool // its client cannot reach the leader
+	inSale       bool // the burst comes during a sale
+	burstClients int  // that share it; 0 for one
+	zoned        bool
+	zoneDelay    time.Duration
 }
 
 // An injection does a fault, undoes it, and fills in its times.
@@ -100,6 +102,7 @@ var scenarios = []*scenario{
 	commands("commands-freeze", freeze, "the same after a freeze"),
 	{name: "pending", measure: measurePending, loopback: true, help: "a leader is killed with 20,000 holds pending; timed from the election"},
 	{name: "forwarded", measure: measurePending, loopback: true, forwarded: true, help: "the same, with the holds sent through its followers"},
+	{name: "pending-sale", measure: measurePending, byName: true, inSale: true, burstClients: 48, help: "the same, from 48 clients and in a sale on that group; it is in no set"},
 	{name: "seat-maps", class: impact.Slow, length: slowLength, inject: hold(history.Delayed, delay(100*time.Millisecond)), load: (*trial).readSeatMaps, help: "only 500 MGETs of 100 keys a second; the leader is 100 ms late"},
 	{name: "cut-off", length: 2 * time.Second, measure: measureCutOff, help: "no load; how soon a node that has been cut off for 3 timeouts says so"},
 }

@@ -40,9 +40,24 @@ func measurePending(ctx context.Context, cfg *Config, k Kind) (*impact.Row, erro
 		return nil, err
 	}
 	defer t.close()
-	row := &impact.Row{Count: cfg.Count}
+	if !k.inSale {
+		return t.killDuringBursts()
+	}
+	var row *impact.Row
+	_, err = t.sell(t.rate(), hotSale, func() (err error) {
+		row, err = t.killDuringBursts()
+		return err
+	})
+	return row, err
+}
+
+// hotSale is all on the hottest group, and half of it is writes.
+var hotSale = []string{"--workload=hot-group", "--reads-per-write=1", "--spread-reads"}
+
+func (t *trial) killDuringBursts() (*impact.Row, error) {
+	row := &impact.Row{Count: t.Count}
 	fewest, unknown, refused := burstSize, 0, 0
-	for i := range cfg.Count {
+	for i := range t.Count {
 		b, err := t.killDuringBurst(i)
 		if err != nil {
 			return nil, err
@@ -73,7 +88,7 @@ func measurePending(ctx context.Context, cfg *Config, k Kind) (*impact.Row, erro
 			}
 		}
 		t.logf("%d of %d: %d pending, %d sent straight to %s; killed %v ms after the freeze, and replaced %v ms after that",
-			i+1, cfg.Count, pending, direct, b.leader, impact.MillisOf(b.killed.Sub(b.frozen)), impact.MillisOf(elected.Sub(b.killed)))
+			i+1, t.Count, pending, direct, b.leader, impact.MillisOf(b.killed.Sub(b.frozen)), impact.MillisOf(elected.Sub(b.killed)))
 		fewest = min(fewest, pending)
 		row.Elections += count
 	}
@@ -84,7 +99,7 @@ func measurePending(ctx context.Context, cfg *Config, k Kind) (*impact.Row, erro
 	return row, nil
 }
 
-// killDuringBurst sends one burst through a Go client with the default settings,
+// killDuringBurst sends one burst through Go clients with the default settings,
 // checks its seats, and starts the leader again.
 func (t *trial) killDuringBurst(number int) (*burst, error) {
 	if _, err := t.settle(); err != nil {
@@ -112,13 +127,16 @@ func (t *trial) killDuringBurst(number int) (*burst, error) {
 	if t.kind.forwarded {
 		options.Dial = dialAllBut(leader)
 	}
-	c, err := client.Dial(t.ctx, t.cluster.Addrs(), options)
-	if err != nil {
-		return nil, err
-	}
-	defer c.Close()
-	if o := c.Set(t.ctx, t.hottest, "v", 0); !o.Won() { // opens the route
-		return nil, fmt.Errorf("a write before the burst was %v", o)
+	clients := make([]*client.Client, max(t.kind.burstClients, 1))
+	for i := range clients {
+		clients[i], err = client.Dial(t.ctx, t.cluster.Addrs(), options)
+		if err != nil {
+			return nil, err
+		}
+		defer clients[i].Close()
+		if o := clients[i].Set(t.ctx, t.hottest+":route", "v", 0); !o.Won() { // opens the route
+			return nil, fmt.Errorf("a write before the burst was %v", o)
+		}
 	}
 
 	// Only a minority runs while the holds are sent, so that they stay undecided.
@@ -134,7 +152,7 @@ func (t *trial) killDuringBurst(number int) (*burst, error) {
 	for i, seat := range b.seats {
 		answered.Add(1)
 		b.started[i] = time.Now()
-		c.Start(cmd.Hold([]byte(seat), []byte(seat), time.Hour), func(o client.Outcome) {
+		clients[i%len(clients)].Start(cmd.Hold([]byte(seat), []byte(seat), time.Hour), func(o client.Outcome) {
 			b.outcomes[i] = o
 			answered.Done()
 		})
@@ -147,7 +165,7 @@ func (t *trial) killDuringBurst(number int) (*burst, error) {
 		n.Resume()
 	}
 	answered.Wait()
-	return b, cmp.Or(b.checkSeats(t.ctx, c), leader.Start())
+	return b, cmp.Or(b.checkSeats(t.ctx, clients[0]), leader.Start())
 }
 
 // dialAllBut returns a dialer that cannot reach n, so that a client goes through n's followers.
