@@ -34,7 +34,8 @@ type intake struct {
 
 	outstanding, posted int // cost, and how much of it the gate counts
 	served              flow.Sample
-	period              int64 // see gate.observe
+	period              int64         // see gate.observe
+	unread              time.Duration // for how long the latest input waited for a loop, which is a part of the node's queue
 
 	waitingSince time.Duration // when input was first left waiting, or zero if it has since been emptied
 	resends      int
@@ -119,7 +120,7 @@ func (in *intake) finish(now, took time.Duration, r *request.Request, cost int) 
 	if !wrote && (r.Kind != request.Read || r.Refused) {
 		return
 	}
-	in.served.Add(cost, took, wrote && !r.Resent) // a resend may need no disk
+	in.served.Add(cost, in.unread+took, wrote && !r.Resent) // a resend may need no disk
 	if !in.clientKeeps {
 		in.credit.Served(now, took, cost, in.gate.grant())
 	}
