@@ -33,8 +33,9 @@ func (d *delay) noteEnd(k *call, now time.Duration) {
 	if !r.Unserved() {
 		return
 	}
-	if k.began-r.Waited > d.to {
-		d.from = k.began - r.Waited
+	began := k.began - r.Waited
+	if began > d.to || began < d.from {
+		d.from = began
 	}
 	d.to = now
 }
