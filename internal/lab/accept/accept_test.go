@@ -77,7 +77,7 @@ func TestEachBarCanBeMissed(t *testing.T) {
 }
 
 func TestTheFloorHasAPacketForEachWriteToAConnection(t *testing.T) {
-	for _, c := range []struct{ operations, connections, want int }{{1, 1, 1}, {1, 640, 1}, {25, 640, 24}, {80, 30, 15}} {
+	for _, c := range []struct{ operations, connections, want int }{{1, 1, 1}, {1, 640, 1}, {25, 640, 21}, {80, 30, 4}} {
 		if got := packetsPerProbe(probeEvery, float64(c.operations), c.connections); got != c.want {
 			t.Errorf("%+v: got %d", c, got)
 		}

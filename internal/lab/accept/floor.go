@@ -91,10 +91,10 @@ func measureFloor(ctx context.Context, p *part, me int) error {
 	return err
 }
 
-// packetsPerProbe returns how many packets carry the operations that a probe stands for.
-// A generator writes once a millisecond, to each connection that has any.
+// packetsPerProbe returns the fewest packets that can carry the operations that a probe stands for.
+// The Go client gathers a connection's commands for 4 ms at most.
 func packetsPerProbe(every time.Duration, operations float64, connections int) int {
-	chances := float64(connections) * float64(every) / float64(time.Millisecond)
+	chances := float64(connections) * float64(every) / float64(4*time.Millisecond)
 	return max(1, int(math.Round(chances*(1-math.Exp(-operations/chances)))))
 }
 
