@@ -48,8 +48,12 @@ func securePair(t *testing.T, near, far net.Conn) (writer, reader *tls.Conn) {
 	t.Cleanup(func() { near.Close(); far.Close() })
 	writer = tls.Client(&socket.Gatherer{Conn: near}, trust)
 	reader = tls.Server(&socket.Gatherer{Conn: far}, &tls.Config{Certificates: []tls.Certificate{pair}, SessionTicketsDisabled: true})
-	go reader.Handshake()
+	accepted := make(chan error, 1)
+	go func() { accepted <- reader.Handshake() }()
 	if err := writer.Handshake(); err != nil {
+		t.Fatal(err)
+	}
+	if err := <-accepted; err != nil {
 		t.Fatal(err)
 	}
 	return writer, reader

@@ -53,7 +53,8 @@ func TestDamageIsHarmlessOrMakesBlank(t *testing.T) {
 		must(t, s.Close())
 
 		noticed := 0
-		for range 40 {
+		// The scheduler decides how many of the files are still needed, so 40 harms may all miss those.
+		for harms := 0; harms < 40 || noticed == 0 && harms < 160; harms++ {
 			image := mem.Kill()
 			what := harm(image, rng)
 			repair := crashEverywhere(image, rng.Uint64(), d.promise)
