@@ -28,7 +28,7 @@ func (o operator) stock() (keys []string, value string) {
 	c := dial(o.t, o.Running()[0].Addr)
 	for i := range 5 {
 		keys = append(keys, fmt.Sprintf("{%s}big%d", keyIn(o.Cluster, 0), i))
-		c.expect("OK", "SET", keys[i], value)
+		c.store(keys[i], value)
 	}
 	return keys, value
 }
@@ -40,7 +40,7 @@ func TestBackupAndRestore(t *testing.T) {
 	c, before, cancelled, after := dial(t, old.Node("n2").Addr), newID(), newID(), newID()
 	first := c.commit(before, "INCR", "sold")
 	same(t, verdictOf(c.do("CANCEL", "sold", cancelled)), "not-applied")
-	c.expect("OK", "SET", "held", "ann", "PX", 3_600_000)
+	c.store("held", "ann", "PX", 3_600_000)
 
 	var acknowledged []int64
 	t.Run("under writes, with a node down", func(t *testing.T) {
@@ -120,7 +120,7 @@ func TestARestoredHoldHasTheTimeThatItHadInTheBackup(t *testing.T) {
 	const ttl, age = time.Hour, 3 * time.Second
 	old, path := operate(t, local.Config{Nodes: 1, Replicas: 1, Groups: 1}), filepath.Join(t.TempDir(), "sale.backup")
 	began := time.Now()
-	dial(t, old.Node("n1").Addr).expect("OK", "SET", "held", "ann", "PX", ttl.Milliseconds())
+	dial(t, old.Node("n1").Addr).store("held", "ann", "PX", ttl.Milliseconds())
 	old.run("backup", path)
 	old.Close()
 	time.Sleep(age)
@@ -152,7 +152,7 @@ func TestBackupOfAGroupIsCurrentAndOfOneInstant(t *testing.T) {
 	must(t, err)
 	c := dial(t, followers[0].Addr)
 	for _, key := range keys { // the group goes on, at this very replica
-		c.expect("OK", "SET", key, "overwritten")
+		c.store(key, "overwritten")
 		same(t, c.served("GET", key), "overwritten")
 	}
 	copied := slices.Concat(p.Chunks...)
@@ -173,7 +173,7 @@ func TestSecureBackupAndRestore(t *testing.T) {
 	t.Parallel()
 	v, path := startVault(t), filepath.Join(t.TempDir(), "backup")
 	writer := v.dial(t, auth.Writer)
-	writer.expect("OK", "SET", "seat", "ann")
+	writer.store("seat", "ann")
 	for _, verb := range []string{"backup", "restore-plan", "restore-load", "restore-found"} {
 		writer.expectError("NOPERM", "VERDICT", verb)
 	}
@@ -184,7 +184,7 @@ func TestSecureBackupAndRestore(t *testing.T) {
 func TestBadRestoreWritesNothing(t *testing.T) {
 	t.Parallel()
 	o, path := operate(t, local.Config{Nodes: 1}), filepath.Join(t.TempDir(), "backup")
-	dial(t, o.Node("n1").Addr).expect("OK", "SET", "seat", "ann")
+	dial(t, o.Node("n1").Addr).store("seat", "ann")
 	o.run("backup", path)
 	o.refuses("only onto empty nodes", "restore", path)
 
@@ -217,7 +217,7 @@ func TestRestoreKeepsTheLargestResponses(t *testing.T) {
 	t.Parallel()
 	old, path := operate(t, local.Config{Nodes: 1, Groups: 1}), filepath.Join(t.TempDir(), "backup")
 	c, id := dial(t, old.Node("n1").Addr), newID()
-	c.expect("OK", "SET", "plan", strings.Repeat("x", command.MaxValue-64))
+	c.store("plan", strings.Repeat("x", command.MaxValue-64))
 	commands := [][]any{{"INCR", "{plan}sold"}, {"MGET", "plan", "plan", "plan", "plan"}}
 	first := c.commitExec(id, commands...)
 	old.run("backup", path)

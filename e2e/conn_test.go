@@ -138,6 +138,12 @@ func (c *conn) commit(id outcome.ID, write ...any) (reply any) {
 	return reply
 }
 
+// store makes a SET that only prepares a test. It has an ID, since a busy machine can make a plain write late.
+func (c *conn) store(args ...any) {
+	c.t.Helper()
+	same(c.t, resultOf(c.commit(newID(), append([]any{"SET"}, args...)...)), "OK")
+}
+
 // verdictOf returns the first word of an answer to REQ, if reply is one.
 func verdictOf(reply any) string {
 	if fields, _ := reply.([]any); len(fields) > 0 {

@@ -78,7 +78,7 @@ func TestImportFromRedis(t *testing.T) {
 	redis.expect("OK", "SET", "held", "ann", "PX", 3_600_000)
 	redis.do("HSET", "cart", "a", "b")
 	c := dial(t, o.Node("n1").Addr)
-	c.expect("OK", "SET", "seat7", "sold here")
+	c.store("seat7", "sold here")
 
 	run := func(want string, flags ...string) {
 		t.Helper()

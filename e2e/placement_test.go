@@ -214,7 +214,7 @@ func TestRecoverAfterAMajorityIsLost(t *testing.T) {
 	t.Parallel()
 	o := operate(t, local.Config{Nodes: 5, Grace: time.Second})
 	key, id := keyIn(o.Cluster, 0), newID()
-	dial(t, o.Node("n1").Addr).expect("OK", "SET", key, "kept")
+	dial(t, o.Node("n1").Addr).store(key, "kept")
 	for _, n := range o.Nodes() { // so each knows that it is committed
 		dial(t, n.Addr).expect("kept", "GET", key)
 	}

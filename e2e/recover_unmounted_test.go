@@ -22,7 +22,7 @@ func TestLogsThatAreMountedAgainDoNotReviveAGroupThatIsRecovered(t *testing.T) {
 	t.Parallel()
 	o := operate(t, local.Config{Nodes: 5, Groups: 1, Grace: time.Second, SlowDisks: true})
 	source, others := o.Nodes()[0], o.Nodes()[1:]
-	dial(t, source.Addr).expect("OK", "SET", "seat", "free")
+	dial(t, source.Addr).store("seat", "free")
 	o.setPlacementApart()
 	dial(t, source.Addr).expect("free", "GET", "seat")
 	local.Kill(others...)

@@ -20,7 +20,7 @@ func TestRecoverAcceptsNoLossInAGroupThatNeedOnlyWait(t *testing.T) {
 	t.Parallel()
 	o := operate(t, local.Config{Nodes: 2, Groups: 1, Grace: time.Second, SlowDisks: true})
 	n1, n2 := o.Node("n1"), o.Node("n2")
-	dial(t, n1.Addr).expect("OK", "SET", "seat", "ann")
+	dial(t, n1.Addr).store("seat", "ann")
 	n2.Kill()
 	must(t, os.RemoveAll(n2.Data+"/log")) // it still says whose it is, or else the node would not be admitted
 	must(t, os.RemoveAll(n2.Data+"/snapshots"))
@@ -48,7 +48,7 @@ func TestRecoverDoesNotSitOutALongGrace(t *testing.T) {
 	mark.Large(t)
 	t.Parallel()
 	o := operate(t, local.Config{Nodes: 5, Groups: 1, Grace: time.Hour})
-	dial(t, o.Node("n1").Addr).expect("OK", "SET", "seat", "ann")
+	dial(t, o.Node("n1").Addr).store("seat", "ann")
 	o.cutPower(o.Nodes()[:4]...)
 
 	o.run("recover", "--yes", "--timeout", "1m")
