@@ -124,14 +124,21 @@ func (c *conn) served(args ...any) (reply any) {
 	return reply
 }
 
+// decided repeats a command that names an ID for as long as its answer is unknown.
+func (c *conn) decided(args ...any) (reply any) {
+	c.t.Helper()
+	eventually(c.t, "a write is decided", func() bool {
+		reply = c.do(args...)
+		return verdictOf(reply) != "unknown"
+	})
+	return reply
+}
+
 // commit repeats a write under id for as long as it is unknown, and returns the
 // reply, which must be that it committed.
 func (c *conn) commit(id outcome.ID, write ...any) (reply any) {
 	c.t.Helper()
-	eventually(c.t, "a write is decided", func() bool {
-		reply = c.do(append([]any{"REQ", id}, write...)...)
-		return verdictOf(reply) != "unknown"
-	})
+	reply = c.decided(append([]any{"REQ", id}, write...)...)
 	if verdictOf(reply) != "committed" {
 		c.t.Fatalf("%v: got %v", write[0], reply)
 	}

@@ -5,12 +5,14 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/lab/local"
+	"github.com/tallyhoe/verdict/internal/model/lease"
 )
 
 const orderedKey = "the-ordered-key"
@@ -24,6 +26,7 @@ func TestPipelineAtFollowerKeepsItsOrder(t *testing.T) {
 			return n.Addr, thieves[n].Addr().String(), nil
 		},
 	})
+	var late []int
 	for _, fault := range []string{"killed", "paused", "killed"} {
 		leader, followers := roles(t, c, orderedKey)
 		p := startPipeline(t, dial(t, followers[0].Addr), 500)
@@ -43,12 +46,15 @@ func TestPipelineAtFollowerKeepsItsOrder(t *testing.T) {
 		must(t, c.WaitReady(bounded(t)))
 		p.progress()
 		p.stop()
+		late = append(late, p.late)
 	}
+	same(t, slices.Min(late), 0)
 }
 
 func TestAlternatingPipelineOutlivesLeaders(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, local.Config{Nodes: 4, Replicas: 3, Groups: 1, ElectionTimeout: time.Second})
+	var late []int
 	for _, graceful := range []bool{true, false, true, false} {
 		leader, others := roles(t, c, orderedKey)
 		p := startPipeline(t, dial(t, others[len(others)-1].Addr), 2)
@@ -64,47 +70,70 @@ func TestAlternatingPipelineOutlivesLeaders(t *testing.T) {
 		}
 		must(t, leader.Start())
 		must(t, c.WaitReady(bounded(t)))
+		if !graceful {
+			late = append(late, p.late)
+		}
 	}
+	same(t, slices.Min(late), 0)
 }
 
 // A pipeline adds 1, 2, 3… to one key without waiting for replies, and reads it
 // now and then. Any other order, a gap or a repeat would show in the sums.
+// A write may be refused only if it, or a command shortly before it, has waited for as long as a lease lasts, and must then not show.
 type pipeline struct {
 	t       *testing.T
 	replies atomic.Int64
-	refused int
+	refused int // reads
+	late    int // writes
 	stopped atomic.Bool
 	done    sync.WaitGroup
 }
 
 const pipelineDepth = 2000
 
+type sentCommand struct {
+	addend int // 0 for a read
+	at     time.Time
+}
+
 func startPipeline(t *testing.T, conn *conn, readEvery int) *pipeline {
 	conn.expect("OK", "SET", orderedKey, 0)
-	p, wanted := &pipeline{t: t}, make(chan int, pipelineDepth)
+	p, sent := &pipeline{t: t}, make(chan sentCommand, pipelineDepth)
 	t.Cleanup(p.stop)
 	p.done.Go(func() {
-		defer close(wanted)
-		for i, sum := 1, 0; !p.stopped.Load(); i++ {
+		defer close(sent)
+		for i := 1; !p.stopped.Load(); i++ {
+			command := sentCommand{at: time.Now()}
 			if i%readEvery == 0 {
 				conn.send("GET", orderedKey)
 			} else {
 				conn.send("INCRBY", orderedKey, i)
-				sum += i
+				command.addend = i
 			}
 			conn.flush() // the receiver reports a failure
-			wanted <- sum
+			sent <- command
 		}
 	})
 	p.done.Go(func() {
-		for want := range wanted {
+		sum, lateUntil := 0, int64(0)
+		for command := range sent {
 			if p.stopped.Load() && t.Failed() {
 				continue
 			}
-			if got, err := conn.receive(); isError(got, "REFUSED") {
+			got, err := conn.receive()
+			if time.Since(command.at) >= lease.Bound {
+				lateUntil = p.replies.Load() + 2*pipelineDepth
+			}
+			switch addend := command.addend; {
+			case addend == 0 && isError(got, "REFUSED"):
 				p.refused++
-			} else if fmt.Sprint(got) != fmt.Sprint(want) {
-				t.Errorf("reply %d is %v (%v), want %d", p.replies.Load()+1, got, err, want)
+			case addend > 0 && isLate(got) && p.replies.Load() < lateUntil:
+				p.late++
+				continue // it is no progress
+			case fmt.Sprint(got) == fmt.Sprint(sum+addend):
+				sum += addend
+			default:
+				t.Errorf("reply %d is %v (%v), want %d", p.replies.Load()+1, got, err, sum+addend)
 				p.stopped.Store(true)
 				conn.Close()
 			}

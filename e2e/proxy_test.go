@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -140,7 +141,11 @@ func TestProxyRepliesAsANodeDoes(t *testing.T) {
 
 // refusedAsLate reports whether reply refuses a plain write whose lease can have ended, as that of a large one does on a busy machine.
 func refusedAsLate(reply any, sent time.Time) bool {
-	return (reply == errorReply("NOTAPPLIED no-leader") || isError(reply, "NOTREADY")) && time.Since(sent) >= lease.Bound
+	return isLate(reply) && time.Since(sent) >= lease.Bound
+}
+
+func isLate(reply any) bool {
+	return reply == errorReply("NOTAPPLIED no-leader") || isError(reply, "NOTREADY")
 }
 
 func TestProxySplitsReadsOverSlots(t *testing.T) {
@@ -165,6 +170,7 @@ func TestProxyKeepsAPipelinesOrderThroughFailovers(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, local.Config{Groups: 1, ElectionTimeout: time.Second})
 	proxy := startSidecar(t, c)
+	var late []int
 	for round, readEvery := range []int{2, 500, 500, 2} {
 		leader, _ := roles(t, c, orderedKey)
 		p := startPipeline(t, dial(t, proxy.addr), readEvery)
@@ -182,7 +188,9 @@ func TestProxyKeepsAPipelinesOrderThroughFailovers(t *testing.T) {
 		p.stop()
 		same(t, p.refused, 0)
 		must(t, c.WaitReady(bounded(t)))
+		late = append(late, p.late)
 	}
+	same(t, slices.Min(late), 0)
 }
 
 func TestTwoProxiesShareAnID(t *testing.T) {
