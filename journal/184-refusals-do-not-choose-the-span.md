@@ -48,6 +48,13 @@ D. No refusal changes the span, so a load has one stable state. C has the old lo
 
 **Its price is a full link.** A client cannot tell that from a slow network, so the link's queue grows to about 300 ms in a lasting overload. That is why the span stops at 200 ms.
 
+With every link overloaded for 5 s (`hot-link` at 20,000 a second, before leaders are balanced), four runs each refused 18,000 to 45,000 with A, 0 to 38,000 with B, and 16,000 to 54,000 with D. Where the links have room (60,000 a second, balanced), A and D refused nothing in three runs.
+
+**What we overlooked.** A write waits four spans for credit, so a64d9385 let a refusal take 800 ms, where the guarantees say 500. The wait now leaves out what a slow network adds. All figures here are from before that.
+With a wait of 500 ms, the two slowest relays again had no refusal from two seconds after the surge. A new client still refuses in its first one to three seconds there, while its credit doubles.
+
+**On machines,** the hottest group alone had 96 clients, 406,000 calls a second and rounds of 60 to 125 ms. After a stall of 2 s, 72943cd1 refused 30% for the remaining 28 s, with spans of 47 ms. a64d9385 refused nothing after a second. That is one pair of runs.
+
 ## Tests that changed
 
 The model in `fleet_test.go` can delay answers without the least round trip showing it.

@@ -15,7 +15,8 @@ import (
 // Refusals must not shorten the span. Only the node can tell its queue from a slow
 // network, and a span that is shorter than a round would cause further refusals.
 func (g *Group[T]) Granted(grant flow.Grant) {
-	grant.Span = max(grant.Covering(g.round).Span, grant.Span+min(2*g.lag, g.timeout()))
+	g.usualSpan = grant.Span + min(2*g.lag, g.timeout())
+	grant.Span = max(grant.Covering(g.round).Span, g.usualSpan)
 	g.grant = grant
 }
 

@@ -116,6 +116,18 @@ func TestByDefaultAHeldWriteWaitsOutABurstAndThenTheQueueIsKeptShort(t *testing.
 	s.expect("a is committed", "n1 REQ d FAILFAST TERM 3")
 }
 
+func TestASlowNetworkDoesNotDelayARefusal(t *testing.T) {
+	s := narrowed(t)
+	s.cfg.Impatient = true
+	s.noteProgress(s.now, electionTimeout)
+	s.Granted(flow.Grant{Allowance: narrowCredit, Span: flow.Initial().Span})
+	s.submit('b', settled)
+	s.waitBehindOthers(450 * time.Millisecond)
+	s.expect()
+	s.waitBehindOthers(100 * time.Millisecond)
+	s.expect("b is not-applied overloaded")
+}
+
 func TestByDefaultAHeldWriteHasItsVerdictSoonAfterAChangeOfLeader(t *testing.T) {
 	s := narrowed(t)
 	s.cfg.Impatient = true

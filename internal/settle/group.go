@@ -102,6 +102,7 @@ type Group[T any] struct {
 
 	credit      flow.Credit
 	grant       flow.Grant
+	usualSpan   time.Duration // the grant's, without what a slow network has added
 	member      member
 	outstanding load          // the requests that are out, or parked
 	owed        Time          // when the first of those went out
@@ -120,9 +121,10 @@ type Group[T any] struct {
 
 // New returns a Group whose replicas are on the given nodes, at least one.
 func New[T any](cfg Config, replicas []cluster.NodeID, d Driver[T]) *Group[T] {
-	g := &Group[T]{cfg: cfg, driver: d, grant: flow.Initial(), rand: rand.New(rand.NewPCG(cfg.Seed, 0))}
+	g := &Group[T]{cfg: cfg, driver: d, rand: rand.New(rand.NewPCG(cfg.Seed, 0))}
 	g.route = route{term: cluster.FoundingTerm, turn: g.rand.IntN(len(replicas))}
 	g.route.setReplicas(replicas)
+	g.Granted(flow.Initial())
 	g.member.wake = cfg.Wake
 	g.member.join(0, NewPool(unshared{}), 0)
 	return g

@@ -159,7 +159,7 @@ func (g *Group[T]) longestHold(r *Request[T]) time.Duration {
 	case r.Cost >= largeCost:
 		return 10 * g.timeout()
 	}
-	return max(g.timeout()*3/2, 4*g.grant.Span) // a burst waits for its credit to grow
+	return max(g.timeout()*3/2, 4*g.usualSpan) // a burst waits for its credit to grow
 }
 
 // waitedTooLong reports whether r is to wait no more for an overloaded group. Unsent,

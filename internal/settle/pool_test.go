@@ -117,3 +117,18 @@ func TestAnOutageThatEndsForAnotherGroupFirstIsNotTakenForAnOverload(t *testing.
 		t.Errorf("the writes that waited in the outage were refused, or none was sent: %q", b.lines)
 	}
 }
+
+func TestAnUrgentWriteMayBorrowTwiceThePoolsCredit(t *testing.T) {
+	a, _ := pooled(t)
+	a.cfg.Impatient = true
+	for range 2 * narrowCredit {
+		a.submit('a', settled)
+	}
+	a.lines = nil
+	a.submit('b', settled)
+	a.member.pool.speed.Served(a.now, 0, 1000, flow.Grant{Span: speedMemory}) // so the queue is no overload
+	a.waitBehindOthers(electionTimeout * 7 / 8)
+	a.expect()
+	a.waitBehindOthers(electionTimeout * 3 / 8)
+	a.expect("n1 REQ b FAILFAST TERM 4")
+}
