@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/tallyhoe/verdict/audit/record"
 )
@@ -70,9 +71,15 @@ func (c *cluster) faultInUpgrade(last int, nodes []*node) {
 	wait(0.7)
 }
 
+// level asks until status finds every group with a leader. It exits with 1 if it meets one that is being handed over.
 func (c *cluster) level() int {
+	out, err := c.run("status", "--json")
+	for deadline := time.Now().Add(2 * time.Second); err != nil && time.Now().Before(deadline); {
+		out, err = c.run("status", "--json")
+	}
+	must(err)
 	var status struct{ Level int }
-	must(json.Unmarshal([]byte(c.mustRun("status", "--json")), &status))
+	must(json.Unmarshal([]byte(out), &status))
 	return status.Level
 }
 

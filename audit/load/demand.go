@@ -74,6 +74,11 @@ func (c *Caller) demand(check string, limit time.Duration, call *record.Call) bo
 		if last {
 			return served
 		}
+		if attempt.Detail == "cancelled" { // the ID is void for good
+			call = new(*call)
+			call.ID = newID(time.Now())
+			q = c.track(call)
+		}
 	}
 }
 
