@@ -37,14 +37,28 @@ func (s slot) ref() ref           { return ref(s & (1<<refBits - 1)) }
 // Slots hold their hashes, so this never touches what the refs point to.
 //
 //  1. The directory has 1<<depth entries, or none if nothing was ever inserted.
-//  2. A segment of depth d fills 1<<(depth-d) consecutive entries.
+//  2. A segment of depth d fills 1<<(depth-d) consecutive entries, and only the first has its count.
+//     They are copies, since a pointer would cost each search another cache miss.
 type index struct {
 	mem   Memory
-	dir   []*segment
+	dir   []segment
 	depth uint8
 }
 
-func (x *index) segment(h hash) *segment { return x.dir[h>>(hashBits-x.depth)] }
+// segment returns the entry for h, whose count must not be used.
+func (x *index) segment(h hash) *segment { return &x.dir[h>>(hashBits-x.depth)] }
+
+// entries returns all entries of the segment of h.
+func (x *index) entries(h hash) []segment {
+	n := 1 << (x.depth - x.segment(h).depth)
+	return x.dir[int(h>>(hashBits-x.depth))&^(n-1):][:n]
+}
+
+func fill(entries []segment, g segment) {
+	for i := range entries {
+		entries[i] = g
+	}
+}
 
 // find yields the refs that were inserted with hash h.
 func (x *index) find(h hash) iter.Seq[ref] {
@@ -73,7 +87,7 @@ func (x *index) reserve(count int) {
 	for count > splitAt*7/8 {
 		x.depth, count = x.depth+1, count/2
 	}
-	x.dir = make([]*segment, 1<<x.depth)
+	x.dir = make([]segment, 1<<x.depth)
 	for i := range x.dir {
 		x.dir[i] = newSegment(x.mem, x.depth, count*7/8)
 	}
@@ -83,12 +97,15 @@ func (x *index) insert(h hash, r ref) {
 	if len(x.dir) == 0 {
 		x.reserve(0)
 	}
-	if g := x.segment(h); g.count >= splitAt && g.depth < maxDepth {
-		x.split(g, h)
+	entries := x.entries(h)
+	if g := &entries[0]; g.count >= splitAt && g.depth < maxDepth {
+		x.split(*g, h)
+		entries = x.entries(h)
 	}
-	g := x.segment(h)
+	g := &entries[0]
 	if g.crowded() {
-		g.resize(x.mem, max(g.count, min(g.count*8/5, doubleUpTo)))
+		count := int(g.count)
+		fill(entries, g.resized(x.mem, max(count, min(count*8/5, doubleUpTo))))
 	}
 	g.insert(makeSlot(h, r))
 }
@@ -99,17 +116,18 @@ func (x *index) replace(h hash, from, to ref) {
 }
 
 func (x *index) remove(h hash, r ref) {
-	g := x.segment(h)
+	entries := x.entries(h)
+	g := &entries[0]
 	g.remove(g.locate(makeSlot(h, r)))
 	if g.sparse() {
-		g.resize(x.mem, g.count)
+		fill(entries, g.resized(x.mem, int(g.count)))
 	}
 }
 
 // split replaces g, the segment of h, by one for each half of its hashes.
-func (x *index) split(g *segment, h hash) {
+func (x *index) split(g segment, h hash) {
 	if g.depth == x.depth {
-		dir := make([]*segment, 2*len(x.dir))
+		dir := make([]segment, 2*len(x.dir))
 		for i := range dir {
 			dir[i] = x.dir[i/2]
 		}
@@ -120,17 +138,15 @@ func (x *index) split(g *segment, h hash) {
 	for s := range g.all() {
 		counts[s.hash()>>bit&1]++
 	}
-	halves := [2]*segment{newSegment(x.mem, g.depth+1, counts[0]), newSegment(x.mem, g.depth+1, counts[1])}
+	halves := [2]segment{newSegment(x.mem, g.depth+1, counts[0]), newSegment(x.mem, g.depth+1, counts[1])}
 	for s := range g.all() {
 		halves[s.hash()>>bit&1].insert(s)
 	}
 	x.mem.Free(g.slots)
 
-	span := 1 << (x.depth - g.depth)
-	first := int(h>>(hashBits-x.depth)) &^ (span - 1)
-	for i := range span {
-		x.dir[first+i] = halves[2*i/span]
-	}
+	entries := x.entries(h)
+	fill(entries[:len(entries)/2], halves[0])
+	fill(entries[len(entries)/2:], halves[1])
 }
 
 // from appends to dst, in no order, every slot whose hash is in [h, end), for

@@ -10,14 +10,14 @@ import "iter"
 //  2. At least one slot is empty.
 type segment struct {
 	slots []byte
-	count int
+	count int32
 	depth uint8 // how many top bits its hashes share
 }
 
 const minSlots = 8
 
-func newSegment(mem Memory, depth uint8, count int) *segment {
-	return &segment{slots: allocSlots(mem, count), depth: depth}
+func newSegment(mem Memory, depth uint8, count int) segment {
+	return segment{slots: allocSlots(mem, count), depth: depth}
 }
 
 // allocSlots returns a table that count refs fill to 5/8.
@@ -26,8 +26,8 @@ func allocSlots(mem Memory, count int) []byte {
 }
 
 func (g *segment) size() int     { return len(g.slots) / slotSize }
-func (g *segment) crowded() bool { return g.count >= g.size()*4/5 }
-func (g *segment) sparse() bool  { return g.count < g.size()/4-minSlots }
+func (g *segment) crowded() bool { return int(g.count) >= g.size()*4/5 }
+func (g *segment) sparse() bool  { return int(g.count) < g.size()/4-minSlots }
 
 func (g *segment) get(i int) slot    { return slot(le.Uint64(g.slots[i*slotSize:])) }
 func (g *segment) set(i int, s slot) { le.PutUint64(g.slots[i*slotSize:], uint64(s)) }
@@ -105,12 +105,12 @@ func (g *segment) distance(from, to int) int {
 	return to - from
 }
 
-// resize gives g the size that suits count refs.
-func (g *segment) resize(mem Memory, count int) {
-	old := *g
-	g.slots, g.count = allocSlots(mem, count), 0
-	for s := range old.all() {
-		g.insert(s)
+// resized frees g, and returns a copy of the size that suits count refs.
+func (g *segment) resized(mem Memory, count int) segment {
+	next := newSegment(mem, g.depth, count)
+	for s := range g.all() {
+		next.insert(s)
 	}
-	mem.Free(old.slots)
+	mem.Free(g.slots)
+	return next
 }
