@@ -13,6 +13,8 @@ type prefetcher struct {
 	hashes []hash // of the keys that have been announced since begin
 	refs   []ref  // for each key before that, its likely record or 0
 	taken  int    // of refs, by next
+
+	changing bool // the keys are about to be written, so other processors must give up their copies
 }
 
 const (
@@ -40,7 +42,7 @@ func (s *State) Prefetch() { s.prefetcher.fetch(&s.keys) }
 func (s *State) ExpectID(id outcome.ID) {
 	t := &s.outcomes
 	if i, ok := t.search(bucketDate(id)); ok && len(t.buckets[i].index.dir) > 0 {
-		prefetch.Bytes(t.buckets[i].index.near(hashOf(id[:], t.seed)))
+		prefetch.BytesToChange(t.buckets[i].index.near(hashOf(id[:], t.seed)))
 	}
 }
 
@@ -48,6 +50,7 @@ func (s *State) ExpectID(id outcome.ID) {
 func (s *State) ExpectPut(key []byte) {
 	h := hashOf(key, s.keys.salt)
 	s.prefetcher.add(h)
+	s.prefetcher.changing = true
 	if latest := s.keys.creations.latest; latest != nil {
 		prefetch.Object(&latest[h%creationBuckets])
 	}
@@ -72,6 +75,15 @@ func (p *prefetcher) fetch(k *keyspace) {
 	for p.begin(k); p.taken < len(p.refs); p.taken++ {
 		p.ask(k, p.taken+lookahead)
 	}
+	p.changing = false
+}
+
+func (p *prefetcher) bytes(b []byte) {
+	if p.changing {
+		prefetch.BytesToChange(b)
+	} else {
+		prefetch.Bytes(b)
+	}
 }
 
 // begin looks up the keys that have been announced, and asks for the first records.
@@ -86,7 +98,7 @@ func (p *prefetcher) begin(k *keyspace) {
 		prefetch.Shared(k.index.segment(h))
 	}
 	for _, h := range hashes {
-		prefetch.Bytes(k.index.near(h))
+		p.bytes(k.index.near(h))
 	}
 	p.refs, p.taken = p.refs[:0], 0
 	for _, h := range hashes {
@@ -111,7 +123,7 @@ func (p *prefetcher) next(k *keyspace) record {
 
 func (p *prefetcher) ask(k *keyspace, i int) {
 	if rec := p.guess(k, i); rec != nil {
-		prefetch.Bytes(rec)
+		p.bytes(rec)
 	}
 }
 
