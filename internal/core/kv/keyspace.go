@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"github.com/tallyhoe/verdict/internal/model/effect"
+	"github.com/tallyhoe/verdict/internal/sys/prefetch"
 )
 
 // A keyspace holds the keys, expired ones too until they are reclaimed.
@@ -127,15 +128,16 @@ func (k *keyspace) store(p *place, key []byte, e *edit, version uint64) {
 		k.tags.update(key, p.hash, 1)
 	} else if p.ref != r {
 		k.index.replace(p.hash, p.ref, r)
-		k.vacate(p.ref)
+		k.vacate(p.ref, k.expectMove(p.ref))
 	}
 }
 
 func (k *keyspace) remove(p place) {
+	moving := k.expectMove(p.ref)
 	k.retire(&p)
 	k.index.remove(p.hash, p.ref)
 	k.tags.update(k.records.at(p.ref).key(), p.hash, -1)
-	k.vacate(p.ref)
+	k.vacate(p.ref, moving)
 }
 
 // reclaim removes one expired key, if there is any.
@@ -164,21 +166,31 @@ func (k *keyspace) retire(p *place) {
 	k.bytes -= int64(len(rec.used()))
 }
 
+// expectMove returns the hash of the record that would take r's place, and prefetches its slot.
+func (k *keyspace) expectMove(r ref) hash {
+	h := hashOf(k.records.at(k.records.last(r)).key(), k.salt)
+	prefetch.BytesToChange(k.index.near(h))
+	return h
+}
+
 // vacate gives up the retired r, and redirects whatever names the record that
-// moves into its place.
-func (k *keyspace) vacate(r ref) {
+// moves into its place, whose hash is given.
+func (k *keyspace) vacate(r ref, moving hash) {
 	last := k.records.last(r)
 	if last != r {
 		rec := k.records.at(last)
 		for _, snap := range k.snapshots {
 			snap.leaving(rec, last, r)
 		}
-		k.index.replace(hashOf(rec.key(), k.salt), last, r)
+		k.index.replace(moving, last, r)
 		if rec.deadline() != 0 {
 			k.timers.set(rec.timer(), timer{rec.deadline(), r})
 		}
 	}
 	k.records.remove(r)
+	if last.number() > 0 { // the next to move
+		prefetch.BytesToChange(k.records.at(last - 1))
+	}
 }
 
 func (k *keyspace) free() {

@@ -17,7 +17,9 @@ func (s *State) Mark() int64 { return max(s.floor, s.mark) }
 func (s *State) forget() {
 	floor, mark := dateOf(s.floor), briefDates+dateOf(s.Mark())
 	s.outcomes.forget(0, floor)
-	s.outcomes.forget(briefDates, mark)
+	if s.outcomes.brief > 0 { // or the search for them would miss the cache at every entry
+		s.outcomes.forget(briefDates, mark)
+	}
 	s.thresholds.forget(0, floor)
 	s.thresholds.forget(briefDates, mark)
 	s.responses.forget(s.floor)

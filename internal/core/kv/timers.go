@@ -9,6 +9,7 @@ package kv
 type timers struct {
 	heap    array
 	records *slabs
+	first   timer // a copy of timer 0, if there is one; every write looks at it
 }
 
 type timer struct {
@@ -32,6 +33,9 @@ func (t *timers) set(i uint32, x timer) {
 	le.PutUint64(b, uint64(x.deadline))
 	le.PutUint64(b[8:], uint64(x.ref))
 	t.records.at(x.ref).setTimer(i)
+	if i == 0 {
+		t.first = x
+	}
 }
 
 func (t *timers) add(x timer) { t.settle(t.heap.push(), x) }
@@ -75,10 +79,10 @@ func (t *timers) children(i uint32) (first, end uint32) {
 
 // due returns a record whose deadline has come, or 0.
 func (t *timers) due(now int64) ref {
-	if t.heap.len == 0 || t.get(0).deadline > now {
+	if t.heap.len == 0 || t.first.deadline > now {
 		return 0
 	}
-	return t.get(0).ref
+	return t.first.ref
 }
 
 // dueKeys counts the keys that are due and not hidden, from timer i down.
@@ -109,6 +113,12 @@ func (t *timers) eachDue(i uint32, now int64, visit func(timer)) {
 // survey counts the timers that are due, and finds the earliest deadline of the
 // others (0 if none). Once the count reaches limit it gives up on both.
 func (t *timers) survey(now int64, limit int) (due int, next int64) {
+	if t.heap.len == 0 {
+		return 0, 0
+	}
+	if t.first.deadline > now {
+		return 0, t.first.deadline
+	}
 	var visit func(i uint32)
 	visit = func(i uint32) {
 		if deadline := t.get(i).deadline; deadline > now {
@@ -122,8 +132,6 @@ func (t *timers) survey(now int64, limit int) (due int, next int64) {
 			visit(c)
 		}
 	}
-	if t.heap.len > 0 {
-		visit(0)
-	}
+	visit(0)
 	return due, next
 }

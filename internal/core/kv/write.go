@@ -37,7 +37,9 @@ func (s *State) Do(e *effect.Effect) {
 	// owner is too busy to call Tidy.
 	s.keys.reclaim(s.stopwatch)
 
-	switch p := s.keys.find(e.Key, s.stopwatch); {
+	p := place{hash: hashOf(e.Key, s.keys.salt)}
+	p.ref, p.live = s.keys.locate(e.Key, p.hash, s.stopwatch)
+	switch {
 	case e.Kind == effect.Put:
 		s.keys.write(&p, e.Key, &edit{tail: e.Value, deadline: e.Deadline, of: e.Type})
 	case e.Kind == effect.Append && p.live != nil:
@@ -45,7 +47,7 @@ func (s *State) Do(e *effect.Effect) {
 	case e.Kind == effect.SetDeadline && p.live != nil:
 		s.keys.write(&p, e.Key, &edit{keep: len(p.value()), deadline: e.Deadline, of: p.live.keyType()})
 	case e.Kind == effect.Delete && p.live != nil:
-		s.keys.remove(p)
+		s.keys.remove(place{hash: p.hash, ref: p.ref})
 	default:
 		panic(fmt.Sprintf("the entry at %v has an effect of kind %d, which is unknown or does not fit its key", s.entry, e.Kind))
 	}
