@@ -26,6 +26,12 @@ func (a *array) at(i uint32) []byte {
 	return a.pages[i/a.perPage][start : start+a.size]
 }
 
+// from returns the elements from i up to end, or up to the end of i's page.
+func (a *array) from(i, end uint32) []byte {
+	first := i % a.perPage
+	return a.pages[i/a.perPage][first*a.size:][:min(end-i, a.perPage-first)*a.size]
+}
+
 func (a *array) pageOf(i uint32) *[]byte { return &a.pages[i/a.perPage] }
 
 // push adds an element of undefined content, and returns its number.
