@@ -164,6 +164,16 @@ func (x *index) from(dst []slot, h hash) (slots []slot, end hash) {
 	return dst, (h | (1<<(hashBits-g.depth) - 1)) + 1
 }
 
+// clear removes all refs, and keeps the memory.
+func (x *index) clear() {
+	for i := range x.dir {
+		if g := &x.dir[i]; i%(1<<(x.depth-g.depth)) == 0 {
+			clear(g.slots)
+			g.count = 0
+		}
+	}
+}
+
 // freeSegment drops the last segment. The index is then good only for freeing.
 func (x *index) freeSegment() {
 	g := x.dir[len(x.dir)-1]

@@ -1,8 +1,7 @@
 package kv
 
 import (
-	"slices"
-	"unsafe"
+	"cmp"
 
 	"github.com/tallyhoe/verdict/internal/model/effect"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
@@ -29,28 +28,12 @@ type Overlay struct {
 	holds      pendingHolds
 }
 
-// A layer holds the keys and the request IDs of consecutive entries.
-type layer struct {
-	keys   map[string]pendingKey
-	ids    map[outcome.ID]struct{}
-	names  []byte // the memory of the keys' strings
-	last   uint64 // index
-	bytes  int    // of the values
-	copied int    // of those that it has taken from the State
-}
-
-type pendingKey struct {
-	Key
-	index uint64 // of the entry that leaves it so; once that is applied, the value's memory may be gone
-}
-
 const (
 	// A young layer with so many IDs, or bytes, becomes old when it can. Small layers stay in the cache.
 	layerIDs   = 128
 	layerBytes = 64 << 10
 
-	maxReusedIDs = 16 * layerIDs // larger tables are dropped, since clearing one costs its whole size
-	maxCopied    = 16 << 20      // bytes in a layer, beyond which an Overlay is unsure
+	maxCopied = 16 << 20 // bytes in a layer, beyond which an Overlay is unsure
 )
 
 // Reset makes o a view of s as it is.
@@ -70,6 +53,8 @@ func (o *Overlay) GiveUp() { o.unsure = true }
 
 // Begin is [State.Begin].
 func (o *Overlay) Begin(index uint64, at Stamp) {
+	o.young.prefetch()
+	o.old.prefetch()
 	o.advance(at)
 	o.index, o.young.last = index, index
 	o.rules = Rules{o.time, o.stopwatch, at.Level, at.Short, at.Full, at.MarksSums, true}
@@ -96,15 +81,6 @@ func (o *Overlay) Applied(index uint64) {
 	}
 }
 
-func (l *layer) empty() {
-	if l.keys == nil || max(len(l.ids), len(l.keys)) > maxReusedIDs {
-		*l = layer{keys: map[string]pendingKey{}, ids: map[outcome.ID]struct{}{}}
-	}
-	clear(l.keys)
-	clear(l.ids)
-	l.names, l.last, l.bytes, l.copied = l.names[:0], 0, 0, 0
-}
-
 // Admit reports whether a write under id will be executed at this point, rather than be answered by
 // [State.Lookup]. If so, id has an outcome from now on.
 func (o *Overlay) Admit(id outcome.ID) bool {
@@ -114,15 +90,14 @@ func (o *Overlay) Admit(id outcome.ID) bool {
 	if _, _, known := o.state.outcomes.find(id); known {
 		return false
 	}
-	if _, known := o.old.ids[id]; known {
+	h := hashOf(id[:], o.state.outcomes.seed)
+	if o.old.hasID(id, h) {
 		return false
 	}
 	if o.state.MayRefuse(id) {
 		o.GiveUp()
 	}
-	before := len(o.young.ids)
-	o.young.ids[id] = struct{}{}
-	return len(o.young.ids) > before
+	return o.young.addID(id, h)
 }
 
 // Do is [State.Do]. It keeps the effect's value until the State has applied the entry.
@@ -150,21 +125,17 @@ func (o *Overlay) Do(e *effect.Effect) {
 		o.GiveUp()
 		return
 	}
-	k = k.After(*e, o.version)
-	l := &o.young
-	l.names = append(l.names, e.Key...)
-	name := l.names[len(l.names)-len(e.Key):]
-	l.keys[unsafe.String(unsafe.SliceData(name), len(name))] = pendingKey{k, o.index}
-	l.bytes += len(name) + len(k.Value)
+	o.young.put(e.Key, hashOf(e.Key, o.state.outcomes.seed), k.After(*e, o.version), o.index)
 }
 
 var _ View = (*Overlay)(nil)
 
 // Get implements [View].
 func (o *Overlay) Get(key []byte) Key {
-	p, pending := o.young.keys[string(key)]
-	if !pending {
-		p = o.old.keys[string(key)]
+	h := hashOf(key, o.state.outcomes.seed)
+	p := o.young.find(key, h)
+	if p == nil {
+		p = cmp.Or(o.old.find(key, h), &pendingKey{})
 	}
 	if p.index <= o.applied {
 		return o.state.getAt(key, max(o.stopwatch, o.state.stopwatch))
@@ -172,7 +143,6 @@ func (o *Overlay) Get(key []byte) Key {
 	if p.Deadline != 0 && p.Deadline <= o.stopwatch {
 		return Key{}
 	}
-	p.Value = slices.Clip(p.Value)
 	return p.Key
 }
 
