@@ -109,6 +109,11 @@ func (p *prefetcher) begin(k *keyspace) {
 		}
 		p.refs = append(p.refs, first)
 	}
+	for _, r := range p.refs {
+		if r != 0 {
+			prefetch.Bytes(k.records.at(r)[:1])
+		}
+	}
 	for i := range lookahead {
 		p.ask(k, i)
 	}
