@@ -39,7 +39,7 @@ func (v *Saver) Flush() (more bool) {
 	}
 	done, err := s.writer.Done()
 	if !done {
-		return s.step()
+		return s.step(v.w)
 	}
 	if err != nil {
 		v.w.Log.Warn("cannot save a snapshot; the log grows until it can", "group", v.group, "error", err)
@@ -66,13 +66,12 @@ type saving struct {
 	meta   disk.SnapshotMeta
 	source *kv.Snapshot // nil once all of it has been written
 	writer disk.SnapshotWriter
-	buf    []byte
 }
 
 // beginSaving saves only what has changed, if the disk takes that. If this snapshot
 // fails, the disk lacks the one that the next delta would follow, and so gets a whole one.
 func beginSaving(w *world.World, meta disk.SnapshotMeta, state *kv.State) *saving {
-	s := &saving{meta: meta, buf: make([]byte, 0, w.ChunkSize)}
+	s := &saving{meta: meta}
 	var delta disk.Delta
 	delta.Since, delta.Bytes, delta.WholeBytes = state.Unsaved()
 	s.writer = w.Disk.BeginDelta(meta, delta)
@@ -87,11 +86,14 @@ func beginSaving(w *world.World, meta disk.SnapshotMeta, state *kv.State) *savin
 }
 
 // step writes a chunk if the disk can take one, and reports whether it did.
-func (s *saving) step() bool {
+func (s *saving) step(w *world.World) bool {
 	if s.source == nil || !s.writer.Ready() {
 		return false
 	}
-	chunk, last := s.source.Next(s.buf)
+	if cap(w.Chunk) != w.ChunkSize {
+		w.Chunk = make([]byte, 0, w.ChunkSize)
+	}
+	chunk, last := s.source.Next(w.Chunk)
 	s.writer.Write(chunk)
 	if last {
 		s.writer.Commit()
