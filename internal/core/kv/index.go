@@ -22,8 +22,9 @@ const (
 	splitAt  = 1600 // refs in a segment; bounds the work of growing
 	maxDepth = 16   // beyond which segments just grow, so colliding keys cannot blow up the directory
 
-	// A segment grows by a quarter, which moves each ref four times. With fewer refs than this, it doubles.
+	// A segment grows by a quarter, which moves each ref four times. With fewer refs than these, it doubles or triples.
 	doubleUpTo = splitAt / 2
+	tripleUpTo = splitAt / 8
 )
 
 func hashOf(b []byte, seed uint64) hash { return hash(xxh3.HashSeed(b, seed) >> refBits) }
@@ -105,7 +106,7 @@ func (x *index) insert(h hash, r ref) {
 	g := &entries[0]
 	if g.crowded() {
 		count := int(g.count)
-		fill(entries, g.resized(x.mem, max(count, min(count*8/5, doubleUpTo))))
+		fill(entries, g.resized(x.mem, max(count, min(count*8/5, doubleUpTo), min(count*5/2+2*minSlots, tripleUpTo))))
 	}
 	g.insert(makeSlot(h, r))
 }
