@@ -169,7 +169,7 @@ func (k *keyspace) retire(p *place) {
 // expectMove returns the hash of the record that would take r's place, and prefetches its slot.
 func (k *keyspace) expectMove(r ref) hash {
 	h := hashOf(k.records.at(k.records.last(r)).key(), k.salt)
-	prefetch.BytesToChange(k.index.near(h))
+	prefetch.Bytes(k.index.near(h))
 	return h
 }
 
@@ -189,7 +189,7 @@ func (k *keyspace) vacate(r ref, moving hash) {
 	}
 	k.records.remove(r)
 	if last.number() > 0 { // the next to move
-		prefetch.BytesToChange(k.records.at(last - 1))
+		prefetch.Bytes(k.records.at(last - 1))
 	}
 }
 

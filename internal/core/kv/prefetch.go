@@ -13,8 +13,6 @@ type prefetcher struct {
 	hashes []hash // of the keys that have been announced since begin
 	refs   []ref  // for each key before that, its likely record or 0
 	taken  int    // of refs, by next
-
-	changing bool // the keys are about to be written, so other processors must give up their copies
 }
 
 const (
@@ -42,7 +40,7 @@ func (s *State) Prefetch() { s.prefetcher.fetch(&s.keys) }
 func (s *State) ExpectID(id outcome.ID) {
 	t := &s.outcomes
 	if i, ok := t.search(bucketDate(id)); ok && len(t.buckets[i].index.dir) > 0 {
-		prefetch.BytesToChange(t.buckets[i].index.near(hashOf(id[:], t.seed)))
+		prefetch.Bytes(t.buckets[i].index.near(hashOf(id[:], t.seed)))
 	}
 }
 
@@ -50,7 +48,6 @@ func (s *State) ExpectID(id outcome.ID) {
 func (s *State) ExpectPut(key []byte) {
 	h := hashOf(key, s.keys.salt)
 	s.prefetcher.add(h)
-	s.prefetcher.changing = true
 	if latest := s.keys.creations.latest; latest != nil {
 		prefetch.Object(&latest[h%creationBuckets])
 	}
@@ -75,15 +72,6 @@ func (p *prefetcher) fetch(k *keyspace) {
 	for p.begin(k); p.taken < len(p.refs); p.taken++ {
 		p.ask(k, p.taken+lookahead)
 	}
-	p.changing = false
-}
-
-func (p *prefetcher) bytes(b []byte) {
-	if p.changing {
-		prefetch.BytesToChange(b)
-	} else {
-		prefetch.Bytes(b)
-	}
 }
 
 // begin looks up the keys that have been announced, and asks for the first records.
@@ -98,7 +86,7 @@ func (p *prefetcher) begin(k *keyspace) {
 		prefetch.Shared(k.index.segment(h))
 	}
 	for _, h := range hashes {
-		p.bytes(k.index.near(h))
+		prefetch.Bytes(k.index.near(h))
 	}
 	p.refs, p.taken = p.refs[:0], 0
 	for _, h := range hashes {
@@ -109,7 +97,7 @@ func (p *prefetcher) begin(k *keyspace) {
 		}
 		p.refs = append(p.refs, first)
 	}
-	for _, r := range p.refs {
+	for _, r := range p.refs { // one line each, so that the look-ups of their pages overlap
 		if r != 0 {
 			prefetch.Bytes(k.records.at(r)[:1])
 		}
@@ -128,7 +116,7 @@ func (p *prefetcher) next(k *keyspace) record {
 
 func (p *prefetcher) ask(k *keyspace, i int) {
 	if rec := p.guess(k, i); rec != nil {
-		p.bytes(rec)
+		prefetch.Bytes(rec)
 	}
 }
 

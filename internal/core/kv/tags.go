@@ -75,7 +75,7 @@ func (t *tagIndex) flush() {
 	}
 	for i, u := range t.pending {
 		if len(in[i].dir) > 0 {
-			prefetch.BytesToChange(in[i].near(u.entry.hash()))
+			prefetch.Bytes(in[i].near(u.entry.hash()))
 		}
 	}
 	for i, u := range t.pending {

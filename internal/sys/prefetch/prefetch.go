@@ -22,9 +22,6 @@ func Shared[T any](p *T) { share(At(p), unsafe.Sizeof(*p)) }
 // Bytes prefetches b, to be read.
 func Bytes(b []byte) { share(At(unsafe.SliceData(b)), uintptr(min(len(b), most))) }
 
-// BytesToChange prefetches b, to be changed.
-func BytesToChange(b []byte) { own(At(unsafe.SliceData(b)), uintptr(min(len(b), most))) }
-
 // mostOfAll is about half of a second-level cache.
 const mostOfAll = 256 << 10
 
