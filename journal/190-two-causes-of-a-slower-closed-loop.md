@@ -20,7 +20,19 @@ The wait is deleted. It was a barrier, and every round then lasted as long as it
 We first took the middle column for the host's noise. Then a profile of the peak had 2% in `pselect6`, which only [a shard's own thread](161-a-thread-for-a-busy-shard.md) calls.
 No shard gets a thread at the slow paces. But one that had got it earlier, in a bulk load or a burst, kept it while it was 15% busy, and took many small turns outside the rounds. The last row above had shown that.
 
-Now one condition decides both getting a thread and keeping it.
+Now one condition decides both getting a thread and keeping it. [Within one run](191-reads-pass-while-writes-gather.md#the-method), threads for all shards that are 15% busy took the peak from 164 to 142 thousand a core-second, at the same rate.
+
+## Why `on-sale` costs more than at 69a0d942
+
+That is the thread itself, and not d4472e68, without which three runs did 68, 67 and 58 thousand a core-second against 70, 68 and 60. Within one run:
+
+| | For a core-second | Mean write, ms |
+|---|--:|--:|
+| As it is | 71 | 6.7 |
+| The thread looks for work every 200 µs, not 50 | 76 | 7.0 |
+| No shard has a thread | 84 | 7.1 |
+
+It stays, since writes settle sooner, and one group reaches 1.2M a second only with it.
 
 ## Tests
 

@@ -7,7 +7,7 @@ A closed loop of 20,000 did 1.8 to 1.9M a second. One period, the intake of 4.5 
 ## The method
 
 Two runs of one binary differed by a third in operations a core-second, which hid every gain in [159](159-what-limits-the-closed-loop.md). So a trial build took 14 settings from shared memory, and a script changed them every 0.3 s **within one run**.
-It tried each alone, then searched 300 combinations with a Gaussian process, and then took each setting out of the best one. A figure is the median of five or six samples, on 32 EPYC cores with 500,000 keys. No answer was wrong.
+It tried each alone, then searched about 250 combinations with a Gaussian process, and then took each setting out of the best one. A figure is the median of three to eight samples, on 32 EPYC cores with 500,000 keys. No answer was wrong.
 
 ## Each alone
 
@@ -38,10 +38,26 @@ It tried each alone, then searched 300 combinations with a Gaussian process, and
 | …but an intake of 4.5 ms, not **3 to 3.5** | 2,317 | 154 | 12.8 | 156 | 14.2; 8.4 |
 | …without any one of the other seven | 2,432 to 2,520 | 153 to 162 | 11.8 to 12.5 | 151 to 153 | 12.7 to 13.5 |
 
-The four in bold are kept. A fourth loop is still called for a backlog of 6 ms, as before, so a node loses no capacity.
+The four in bold were built. A fourth loop is still called for a backlog of 6 ms, as before, so a node loses no capacity.
 
 Writes wait in the shard, before the core sees them. Entry 159 had let them wait in the proposer, by each group's own timer. That saved entries but no syncs or frames, since some group always proposed.
 
-**We had guessed** that loops which are called sooner always cost a fifth more. They cost a twentieth.
+## As built
+
+Another sitting, with the second fix of [190](190-two-causes-of-a-slower-closed-loop.md). Each cell has thousands a core-second, and the mean write in ms.
+
+| | Closed loop: thousands a second | There | Offered 2.4M | Offered 1.4M |
+|---|--:|---|---|---|
+| The old pace | 1,927 | 164; 14.1 | 170; 15.4 | 163; 13.7 |
+| A further loop after 0.5 ms | 2,329 | 161; 13.1 | 160; 14.0 | 127; 10.7 |
+| **After 1 ms, which is kept** | 2,370 | 171; 12.7 | 162; 14.3 | 146; 12.0 |
+| After 1.4 ms | 2,160 | 166; 14.1 | 167; 15.2 | |
+| 0.5 ms, and followers put off applying for two turns | 2,461 | 170; 12.0 | | |
+
+**We chose 0.5 ms first, wrongly:** the search had seen only the closed loop, and at 1.4M that cost over a quarter more. What is kept costs 5 to 12% more at a fixed rate, for writes that settle 1.1 to 1.7 ms sooner.
+The last row gained 2 to 6% in both sittings. It is not built, and is the next thing to try.
+
+[Whole runs with 5M keys](../results/current/peak-pace.txt) meet the bar of 2.0M a second, and miss that of 175,000 a core-second. The profile is flat. In percent: shards 44, of which applying is 12 and serving reads 7; reading clients 13; replying 12; peers' frames 12; waking and sleeping 7; the log 4.
+Profile-guided compilation showed no gain beyond the noise.
 
 No test was changed.

@@ -18,7 +18,7 @@ func (b *groupBits) add(g cluster.GroupID) { *b |= 1 << (g % 64) }
 const paceWindow = 2 * time.Millisecond
 
 // peakPace is for a node that keeps two or three loops busy. Its writes go with every second intake; see [gatherer].
-var peakPace = reactor.Pace{Round: 500 * time.Microsecond, Intake: 3 * time.Millisecond, Share: 500 * time.Microsecond, Loops: 3}
+var peakPace = reactor.Pace{Round: 500 * time.Microsecond, Intake: 3 * time.Millisecond, Share: time.Millisecond, Loops: 3}
 
 // paces lists the pace for at least so many groups written to and commands taken in a window, the slowest first.
 // All periods are multiples of the shortest, so the rounds of nodes that choose differently still keep in step.
