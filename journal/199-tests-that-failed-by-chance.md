@@ -32,13 +32,16 @@ All of it ran on five cores, which had three to six times as many processes to r
 |---|---|---|
 | Each test that has goroutines or sockets, alone, plain and with `-race`, at GOMAXPROCS 2 and 32 | up to 300 runs each; the slowest once or twice | 2 tests |
 | The same, with the process stopped for up to 150 or 250 ms several times a second | up to 200 and 100 runs each | 2 in the product |
-| Whole packages, each run in a new process | 1,800 runs | 1 test |
+| Whole packages, each run in a new process | 1,900 runs | 1 test |
 | Counts of each statement, compared between two runs | the core, the models, `settle`, the simulator | all equal, but in `kv` and `eval` (fresh inputs) and a few counts in `placement` and `check` |
 | The five property tests, which draw 100 fresh cases in CI | 25,000 to 50,000 cases each | none |
 | The 19 fuzzers, which get 50,000 inputs in CI | 245,000 to 6 million each | none |
-| `compare` | 25 runs | none |
+| `compare` | 46 runs | none |
 
 Stopping the process found what load alone did not. The store's slowest crash tests ran only about four times each, and the simulator's three large tests not at all.
+
+`TestBytesThatNeverArriveDoNotCountAsDelivered` failed once in 790 runs: bytes reached a peer that had been closed. That needs a live node of the same name on the freed port,
+and other copies of the package's tests were running in the same network. So the search itself is the likely cause. It did not recur alone, and the test is unchanged.
 
 ## Two faults of the product
 
