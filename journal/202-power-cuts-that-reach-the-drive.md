@@ -15,7 +15,7 @@ A command's 2.5 s began with its turn, so the pipeline took over 5 s, and the li
 | **Count the time behind the connection's unserved commands** | The pipeline takes 2.5 s, and the counter rises by one. A group that is not failing keeps a tenth of the timeout. |
 
 The audit found two mistakes in the fix. A pipeline that just filled the buffer lent its date to the next, and a short wait hid a longer one (4.3 s).
-In `cold-losses` the slowest reply fell from 6.3 to 2.5 s. Time behind commands that are *served* slowly still does not count. That is argued, not reproduced, and is a known issue.
+In `cold-losses` the slowest reply fell from 6.3 to 2.5 s. Time behind commands that are *served* slowly still does not count. One such pipeline took 3.8 s. That it can pass 5 s is argued, and is a known issue.
 
 ## The audit's power cuts dropped too little
 
@@ -40,6 +40,7 @@ All plans ran but `surge`, `surge-sale` and `surge-four-cores`, which need eight
 |---|---|
 | `short.sh`, 5ca21089, seed 920211 | None wrong. Late: `surge-two-cores` 5,061, `sleepers` 67, `overload` 10, `moves` 1. |
 | `short.sh`, 9a11dab5, seed 731906: 3.95 million calls | None wrong. Late: `surge-two-cores` 38,591 (1.3 s), `overload` 3, and side by side `cold-losses` 136 and `upgrade` 73 (2.3 s). |
+| `short.sh`, 4493839d, seed 406153: 3.98 million calls | None wrong. Late: `surge-two-cores` 39,349 (1.6 s), `overload` 11, `upgrade` 2, `cold-losses` 56 (5.7 s; leaders gave up as in `cold-starts`, below). |
 | 14 plans on 7a00dde5, with the peak pace forced for 85% of each second; half with proxies | None wrong. 14 late, at nodes that ran a tenth of the time. |
 | `behind`, `narrow-behind`, `storm` | Late, as known: 3.8, 16.5 and 0.9 s. |
 | `narrow-burst` | **Fails,** in five runs of five. |
