@@ -204,9 +204,9 @@ func goClientCommands(t *testing.T, s *proxySite) func(args ...any) (any, error)
 	}
 }
 
+// Each failover must end within a lease, so this runs beside no other test.
 func TestStockClientsBehindAProxyNoticeNoFault(t *testing.T) {
 	heavy(t)
-	t.Parallel()
 	s := startProxySite(t, local.Config{Nodes: 3, Groups: 6})
 	if s == nil {
 		return

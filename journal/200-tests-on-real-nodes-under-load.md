@@ -55,6 +55,7 @@ None was removed or skipped. These changes await an independent check.
 | TestAProxyKeepsTheOrderOfLargeWritesAndReadsInTurn | Megabytes of plain writes are never late. | A refusal must come after 400 ms, and must not show in later reads. Ten rounds must still pass without one. |
 | TestProxyRepliesAsANodeDoes | The same, for its `MSET` of 4 MiB. | It is sent again only after such a refusal, which must have had no effect. |
 | TestPipelineAtFollowerKeepsItsOrder, TestAlternatingPipelineOutlivesLeaders, TestProxyKeepsAPipelinesOrderThroughFailovers | Every failover takes under 400 ms, with an election timeout of 1 s. | A write may be refused only at or shortly after a wait of 400 ms, and must not show in the sums. As many replies are judged. **Looser on speed:** one failover of each test must refuse none, where all had to. |
+| TestStockClientsBehindAProxyNoticeNoFault | Quick failovers on a starved machine ([202](202-power-cuts-that-reach-the-drive.md)). It never failed here. | It no longer runs beside other tests. It still accepts no refusal, since that is its subject. |
 | `writers.check` | A bare majority never says `unknown`. | `CANCEL` is asked again, and its final answer is judged as before. |
 | 17 plain `SET`s that only prepare a test (`conn.store`) | No stall of 400 ms. One failed. | They have an ID. |
 
@@ -65,7 +66,9 @@ It did not print the answers, so `unknown` is an inference. With one of those no
 
 - **TestChaos** passed all its runs here, eight of them beside busy loops and two other suites. The outputs of its two unread failures are lost.
   The one that was read had `unknown` from nodes that needed 35 s to restart. The judge does not know of starvation, and is unchanged.
-- **The large tests** passed once, beside other suites. TestRunawayScriptsCauseNoElection and TestALeaderIsNotDeposedForAnsweringSeatMaps forbid any election, so they need a quiet machine, for which CI waits. They are unchanged.
+- **The large tests** passed once beside other suites. In a second run, TestRunawayScriptsCauseNoElection and TestALeaderIsNotDeposedForMakingManyLargeReplies failed.
+  In the three logs that were read, a busy leader that shared its cores was demoted as slow, and had not been silent. Side by side under that load, 72943cd1 and 4493839d each failed both tests twice of twice.
+  Alone on six cores, they and TestALeaderIsNotDeposedForAnsweringSeatMaps passed. They need a quiet machine, for which CI waits, and are unchanged.
 - **A stall of over 400 ms** still fails the tests whose subject is a plain write's reply, such as TestProxyRepliesAsANodeDoes and TestStockClientsBehindAProxyNoticeNoFault.
   Under the race detector, with bursts of up to 500 ms on overloaded cores, the first failed, and so did two of the pipelines' tests, with late writes in every failover.
 - **TestTheTutorialsCommands** timed out once under the race detector, beside busy loops and four other runs: 320 replicas took 109 s to become ready.
