@@ -54,7 +54,7 @@ func TestPipelineAtFollowerKeepsItsOrder(t *testing.T) {
 func TestAlternatingPipelineOutlivesLeaders(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, local.Config{Nodes: 4, Replicas: 3, Groups: 1, ElectionTimeout: time.Second})
-	var late []int
+	late := map[bool][]int{}
 	for _, graceful := range []bool{true, false, true, false} {
 		leader, others := roles(t, c, orderedKey)
 		p := startPipeline(t, dial(t, others[len(others)-1].Addr), 2)
@@ -70,11 +70,10 @@ func TestAlternatingPipelineOutlivesLeaders(t *testing.T) {
 		}
 		must(t, leader.Start())
 		must(t, c.WaitReady(bounded(t)))
-		if !graceful {
-			late = append(late, p.late)
-		}
+		late[graceful] = append(late[graceful], p.late)
 	}
-	same(t, slices.Min(late), 0)
+	same(t, slices.Min(late[true]), 0)
+	same(t, slices.Min(late[false]), 0)
 }
 
 // A pipeline adds 1, 2, 3… to one key without waiting for replies, and reads it
@@ -83,8 +82,9 @@ func TestAlternatingPipelineOutlivesLeaders(t *testing.T) {
 type pipeline struct {
 	t       *testing.T
 	replies atomic.Int64
-	refused int // reads
-	late    int // writes
+	wroteAt atomic.Int64 // replies, at the latest write that took effect
+	refused int          // reads
+	late    int          // writes
 	stopped atomic.Bool
 	done    sync.WaitGroup
 }
@@ -132,6 +132,9 @@ func startPipeline(t *testing.T, conn *conn, readEvery int) *pipeline {
 				continue // it is no progress
 			case fmt.Sprint(got) == fmt.Sprint(sum+addend):
 				sum += addend
+				if addend > 0 {
+					p.wroteAt.Store(p.replies.Load())
+				}
 			default:
 				t.Errorf("reply %d is %v (%v), want %d", p.replies.Load()+1, got, err, sum+addend)
 				p.stopped.Store(true)
@@ -143,11 +146,11 @@ func startPipeline(t *testing.T, conn *conn, readEvery int) *pipeline {
 	return p
 }
 
-// progress waits for the replies to commands that have not yet been sent.
+// progress waits until a write that has not yet been sent has taken effect.
 func (p *pipeline) progress() {
 	p.t.Helper()
 	goal := p.replies.Load() + 2*pipelineDepth
-	eventually(p.t, "the pipeline moves", func() bool { return p.replies.Load() >= goal || p.t.Failed() })
+	eventually(p.t, "the pipeline moves", func() bool { return p.wroteAt.Load() >= goal || p.t.Failed() })
 	if p.t.Failed() {
 		p.t.FailNow()
 	}
