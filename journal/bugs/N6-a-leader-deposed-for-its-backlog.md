@@ -3,7 +3,7 @@
 **Expected to fail:** TestALeaderIsNotDeposedForAQueueThatItsLanesShare.
 
 **Partly mended, and still open.** The late verdicts ended with [journal 104](../104-a-backlog-in-time.md), but for the time that one credit needs to cross a link.
-`EXPIRED` ended with [journal 156](../156-a-backlog-that-would-expire.md), which also says why the shared queue stays.
+`EXPIRED` ended with [journal 156](../156-a-backlog-that-would-expire.md), which also says why the shared queue stays. [Journal 188](../188-which-elections-gain.md) ends most needless copies of a backlog.
 
 **How it showed.** In the simulator, a group was sent 60 kB of writes a second for ten seconds, over lanes that carry 50. Nothing failed, yet leaders kept changing.
 With a retention period of 10 s, writes then got `EXPIRED` at a node that was not cut off. After a burst of 150 kB at one node or at each, verdicts came 2 to 25 s after the election.

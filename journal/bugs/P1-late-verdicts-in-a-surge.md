@@ -1,6 +1,6 @@
 # P1. In a surge, verdicts come up to 1.4 s after the election
 
-**Expected to fail:** TestVerdictsArePromptInASurge. It now fails in about one run of twenty. [Journal 153](../153-what-was-caught-goes-first.md) has the causes, and [155](../155-where-the-bars-stand-now.md) the latest figures. [Journal 170](../170-late-writes-are-sent-early.md) traces the late writes.
+**Expected to fail:** TestVerdictsArePromptInASurge. It now fails in about one run of twenty. [Journal 153](../153-what-was-caught-goes-first.md) has the causes, and [155](../155-where-the-bars-stand-now.md) the latest figures. [Journal 170](../170-late-writes-are-sent-early.md) traces the late writes, and [187](../187-the-long-round-was-spent-unread.md) their round inside the nodes.
 
 **Narrowed by [credit](../95-credit.md), and still open for nodes with well under a core each, and for hundreds of clients.** What follows is from before that.
 
