@@ -70,7 +70,6 @@ type Config struct {
 	Frozen []cluster.GroupID // see [Node.Freeze]
 
 	NoteWriteTime func(time.Duration) // if set, is often told [health.Monitor.WriteTime]; it must be quick
-	TakeOver      func(cost int)      // see [world.World.TakeOver]; likewise
 }
 
 // A Node is safe for use by several goroutines.

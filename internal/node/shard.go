@@ -90,7 +90,7 @@ func newShard(n *Node, index int, settings world.Settings, groups []cluster.Grou
 		Settings: settings, Now: world.Now{Boot: uptime.Boot()},
 		Health: new(health.Monitor), Disk: &s.disk, Memory: n.cfg.Memory, Log: n.cfg.Logger, Fetches: &n.fetches, RestEnds: &n.restEnds, Feeds: &n.feeds,
 		Go: func(work func()) world.Task { return n.startTask(s.task, work) }, Buffer: heap.Buffer,
-		Lanes: s.backlog, TakeOver: n.cfg.TakeOver, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		Lanes: s.backlog, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}
 	s.health.monitor = s.world.Health
 	s.look()

@@ -206,12 +206,6 @@ func (g *Governor) Grant() Grant {
 // totalSpan returns the time whose work the receiver holds at most.
 func (g *Governor) totalSpan() time.Duration { return totalSpans * max(g.span(), target) }
 
-// TakeOver raises the total by the work that the receiver's predecessor would have served in the time that a backlog has.
-// The receiver has earned nothing for that backlog, and would otherwise refuse it until its total had grown.
-func (g *Governor) TakeOver(now time.Duration, cost int) {
-	g.served.Served(now, 0, cost, Grant{Span: g.totalSpan()})
-}
-
 // Total returns the most that the receiver should hold for all senders together. Senders that keep
 // their credits stay below it, unless they are so many that one request from each is too much.
 func (g *Governor) Total() int {

@@ -87,15 +87,6 @@ func (s *Server) NoteWriteTime(d time.Duration) {
 	}
 }
 
-// TakeOver says that the node has become the leader of a group. See [flow.Governor.TakeOver].
-func (s *Server) TakeOver(cost int) {
-	g := &s.gate
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.governor.TakeOver(s.uptime(), cost)
-	g.publish()
-}
-
 // Flow is what a node has done about its load.
 type Flow struct {
 	Stay   time.Duration // see [flow.Governor.Stay]
