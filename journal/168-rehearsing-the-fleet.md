@@ -11,7 +11,7 @@ And with 320 processes on those machines, what does a generator cost, and how lo
 
 **A fourth, for twenty servers and 48 generators.** The last rehearsal had twice the median of the one before. Was that the hosts or the code? And does less room for a backlog keep its verdicts in time?
 
-[The results](../results/machines.md#the-fleets-hottest-groups) have every run.
+[The table below](#every-run) has every run.
 
 ## What the plan needed
 
@@ -52,3 +52,26 @@ The doubled median on B was the hosts: on C, in turn three times, 12acad6f had 1
 ## Tests
 
 `TestWhereAFollowerSendsReadsThatAreLate` has two more stories. `TestAcceptanceRunsAPlanAndJudgesItsRecords` shares its set-up with a new test, and has one more assertion. None was loosened.
+
+## Every run
+
+The plan `fleet`, scaled down: a replica on each server of 2 to 8 cores, TLS, and a hottest group of about 400,000 operations a second. Reads were spread, with 96 connections a server, unless stated.
+Each rehearsal had other hosts. Times are in ms, for writes and then reads. About 21,100 holds were pending in each kill.
+
+| Rehearsal | Code | Servers; runs | p99 with no fault | Refused | Holds that committed | Late verdicts in the history |
+|---|---|---|---|--:|--:|--:|
+| [1](../results/machines/rehearsal-1.txt) | 409926a2, reads at the leaders | 40; 12 s | never | 13% | | 0 |
+| | 409926a2 | 40; 58 s | 66/99 | 95,283 | 9,509; 20,944 | 0 |
+| [2](../results/machines/rehearsal-2.txt) | ab7c9f21 | 20; 410 s | 58/73 | 83,884 | 20,381; 21,132 | 0 |
+| 3 | About 66c09549 | 20; seven runs | The generators' records were lost. | | | |
+| [4](../results/machines/rehearsal-4.txt) | About 12acad6f | 20; 2 of 31 s | 42/56; 47/66 | 479; 682 | 9,139 to 16,270 | 0 |
+| | …with much room for a backlog | 20; 2 of 31 s | 39/54; 39/57 | 43,713; 0 | 20,522 to 21,120 | 0 |
+| [5](../results/machines/rehearsal-5.txt) | 703d6f87, with that room | 20; 31 and 46 s | 144/161; 118/147 | 255,909; 961,099 | 9,435 to 21,120 | **1; 12,340** |
+| | …and reads at the leaders | 20; 12 s | never | 12% | | 0 |
+| [6](../results/machines/rehearsal-6.txt) | 12acad6f | 20; 3 of 18 s | 62/80; 34/43; 30/51 | 7,668; 276; 623 | 10,005 to 18,932 | 0 |
+| | **ebf60bd6** | 20; 3 of 18 s | 37/84; 38/50; 38/48 | 62,002; 0; 2,250 | 8,174 to 21,120 | 0 |
+| | …with a little room | 20; 3 of 18 s | 35/55; 81/84; 40/49 | 212; 148; 0 | 14,058 to 17,214 | 0 |
+
+- **Pending holds** that did not commit were told `not-applied`. A new leader takes only so many at once, and the client sends none whose verdict would be late. More room broke the promise of two timeouts on narrow links, and was not kept.
+- **Without `SpreadReads`** the hottest group's leader cannot keep up with the packets of about 500 connections on these machines.
+- No attached reader saw a stale value, and every change of members had its verdict. The floors of rehearsals 4 to 6 mean nothing: they had no time, or 48 generators' probes overloaded 20 servers.

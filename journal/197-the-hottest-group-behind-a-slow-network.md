@@ -52,7 +52,7 @@ Dating such news from when it was asked for would refuse those holds in time. It
 | …with, and the holds' clients connected to every replica | 6 | 295 to 409 | 19,400 to 21,120 | 9 |
 | …with, and peers' receive windows opened to 4 MB | 8 | 315 to 505, against 328 to 388 | 16,787 to 21,120 | 0, against 0 |
 
-- **The take-over trades the promise for commits,** as the room of [168](168-rehearsing-the-fleet.md) did. Our first five kills of each hid that, and we called it harmless.
+- **The take-over trades the promise for commits,** as the room of [168](168-rehearsing-the-fleet.md) did. Our first five kills of each hid that, and we called it harmless. It was taken back after the fifteen.
 - **Reads that followers pass on** seemed to cost the leader 10 to 20 MB for each follower, so we expected keeping them to help. It made the first kill of every run worse.
 - **A cold link's window is 57 KB** for about 100 ms after an election. Opening it gained nothing.
 
