@@ -3,7 +3,7 @@
 ## The problem
 
 With 200 clients, 0.7 C had [1,513 to 12,058 refusals](155-where-the-bars-stand-now.md). A throwaway build counted them by cause.
-A few dozen writes waited too long, and the thousands followed from the span that those shortened. [184](184-refusals-do-not-choose-the-span.md) ends that: with 100 clients and five nodes on two cores, a kill had 6 refusals against 2,771.
+A few dozen writes waited too long, and the thousands followed from the span that those shortened. [184](184-refusals-do-not-choose-the-span.md) ends that cause: with 100 clients and five nodes on two cores, a kill had 6 refusals against 2,771.
 
 ## The first refusals
 
@@ -15,7 +15,7 @@ Those that are left came when a node's requests had stayed for over 75 ms, and i
 ## What else was tried
 
 The model has 200 clients at 0.7 C, 50 ms away, and a stall of 400 ms. The runs on two cores had 100 clients and a kill, at 133,000 a second.
-Those on 32 cores had 200 clients at 210,000 a second, through kills, freezes and cuts. That is about **1.0 C,** since the generator had only five cores. All figures are refusals.
+Those on 32 cores had 200 clients at 210,000 a second, through kills, freezes and cuts. Their generator had only five cores. All figures are refusals.
 
 | Rule | The model | Two cores | 32 cores |
 |---|--:|---|---|
@@ -37,6 +37,14 @@ None is kept.
 - Earlier urgency fails TestOverloadIsServedOrRefusedWithinTwoTimeouts, since writes displace reads.
 
 So flow control has lost one rule and gained one, and is no less code.
+
+## The bar is still missed with 200 clients
+
+We took the runs above to mean that it nearly held. It does not. `compare/overload.sh` gives the generator twelve cores, and [all six of its runs](../results/current/credit.txt) had refusals: 15,151 to 60,941, against 1,339 to 85,381 at 72943cd1.
+The median is worse, 21,000 against 8,000, at offered rates that differ from run to run. All had refusals before the fault. With four clients, neither build refused anything in nine runs.
+
+Our guess is that a generator with few cores sends larger packets, and lags, which lengthens its span. Both flatter the runs above and in [184](184-refusals-do-not-choose-the-span.md). With twelve, nearly every call would be its own packet, and the nodes' four cores the limit. Those runs were not traced.
+So the rules above were compared in too easy a setting. Try the queue of 100 ms in this one first.
 
 ## The closed loop of 200 clients
 
