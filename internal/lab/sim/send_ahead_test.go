@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/core/message"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
 
@@ -79,5 +80,34 @@ func TestWritesThatWereSentAheadAndLostAreSentAgain(t *testing.T) {
 		s.expect(write, outcome.Committed)
 		s.reached("leader.sent-ahead")
 		s.must(s.group.term == term, "that needs no election")
+	})
+}
+
+// The learner says in its heartbeats' answers that it is fetching, and so is sent no entries.
+func TestANewLeaderDoesNotSpinOnALearnerThatIsCatchingUp(t *testing.T) {
+	tell(t, 5, func(s *stage) {
+		loseAcks, fetching := false, false
+		s.net.dropIf = func(_, _ cluster.NodeID, m *message.Message) bool {
+			switch body := m.Body.(type) {
+			case *message.Chunk:
+				return true
+			case *message.Raft:
+				fetching = fetching || body.Fetching
+				return loseAcks && body.Msg.GetType() == raftpb.MsgAppResp
+			}
+			return false
+		}
+		s.expect(s.req(s.leader, s.change(0, command.AddLearner, s.outsider)), outcome.Committed)
+		s.within(5*timeout, "the learner is fetching", func() bool { return fetching })
+		loseAcks = true
+		s.leader.crash(false)
+		next := s.successor()
+		s.pass(timeout / 3)
+		write := s.req(next, s.incr(0))
+		s.pass(timeout / 4)
+		s.must(next.replica(0).Leading && write.returned == 0, "the write waits for the term's first commit")
+		s.must(next.process.spins == 0, "the leader waits too")
+		s.net.dropIf = nil
+		s.expect(write, outcome.Committed)
 	})
 }
