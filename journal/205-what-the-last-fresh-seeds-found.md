@@ -1,14 +1,14 @@
 # What the last fresh seeds found
 
-Seeds from 2,000,000 up ran on 85e34205. None of these four shows a wrong verdict or a lost write. One is mended, and three still fail. No check or existing test was changed.
+Seeds from 2,000,000 up ran on 85e34205. None of these four shows a wrong verdict or a lost write. Two are mended, and two still fail. No check or existing test was changed.
 
 **Seed 2017587, `spin`: mended.** `sendAhead`, which is new since 72943cd1, tried on each turn to send entries to a learner that was fetching.
 They were withheld, which tells Raft that the member is unreachable, and so sets `mayBeReady`. The leader kept a core busy until its first commit, or until the learner answered an append.
 It now skips such a member. A story shows it, and fails without the change.
 
-**Seed 2030372, `liveness`: a group of three elected nobody for the 10 s allowed. Open.** A voter on an old copy of its disk caught up just after its leader had resigned, and a second voter had restarted. So the election needed a recount of all three.
+**Seed 2030372, `liveness`: a group of three elected nobody for the 10 s allowed. Mended.** A voter on an old copy of its disk caught up just after its leader had resigned, and a second voter had restarted. So the election needed a recount of all three.
 The first voter's doubt had lost `Blank` and kept `OldCopy`, but arrives at its peers without `OldCopy`. `receiveRecount` compares the doubt that comes back with the one in memory, so that voter never reaffirms, in any term.
-The likely fix is to clear `OldCopy` together with `Blank`. There was no time to test it.
+`OldCopy` is now cleared together with `Blank`, which a unit test holds. Peers see the same bytes as before.
 
 **Seed 2020498, `liveness`: a needless `cancelled`. Open.** A paused machine woke after it had been replaced, so two clocks answered for one node.
 The leader moved its clock of leases on by 465 ms, which is about the difference between their starts. An idle origin still had a reading from before, so its next write's deadline had passed on arrival.

@@ -78,7 +78,7 @@ func (s *Self) Admit(nonce uint64, last message.EntryID) (store bool) {
 }
 
 // Filled says that the disk no longer calls the replica blank.
-func (s *Self) Filled() { s.doubt.Blank = false }
+func (s *Self) Filled() { s.doubt.Blank, s.doubt.OldCopy = false, false }
 
 // MarkOldCopy makes the replica count as blank, because its disk is proved to be an old copy.
 func (s *Self) MarkOldCopy() { s.doubt.Blank, s.doubt.OldCopy, s.doubt.Vouched = true, true, false }
