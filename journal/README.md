@@ -177,3 +177,22 @@ Models wrote and checked all of it. An entry describes the code of its time, and
 - [181. A third check: rejoining, risky changes and changed tests](181-a-third-check.md)
 - [182. The sale on 320 machines](182-the-sale-on-320-machines.md)
 - [183. The check after the last fix](183-the-check-after-the-last-fix.md)
+- [184. Refusals do not choose the span](184-refusals-do-not-choose-the-span.md)
+- [185. What is still refused near capacity](185-what-is-still-refused-near-capacity.md)
+- [187. The long round was spent unread](187-the-long-round-was-spent-unread.md)
+- [188. Which elections gain, and which copies](188-which-elections-gain.md)
+- [189. A new leader that takes over the total makes verdicts late](189-a-new-leader-takes-over-the-total.md)
+- [190. Two causes of a slower closed loop](190-two-causes-of-a-slower-closed-loop.md)
+- [191. Reads pass while writes gather](191-reads-pass-while-writes-gather.md)
+- [193. A short log after a bulk load](193-a-short-log-after-a-bulk-load.md)
+- [194. Fewer misses in the state](194-fewer-misses-in-the-state.md)
+- [195. The pace slows few callers](195-the-pace-slows-few-callers.md)
+- [196. Forty-five machines again](196-forty-five-machines-again.md)
+- [197. The hottest group behind a slow network](197-the-hottest-group-behind-a-slow-network.md)
+- [198. The last sale on fifteen machines](198-the-last-sale-on-fifteen.md)
+- [199. Tests that failed by chance](199-tests-that-failed-by-chance.md)
+- [200. The tests on real nodes, under load](200-tests-on-real-nodes-under-load.md)
+- [201. A plainer manual](201-a-plainer-manual.md)
+- [202. Power cuts that reach the drive, and a proxy whose timeouts added up](202-power-cuts-that-reach-the-drive.md)
+- [203. The last check](203-the-last-check.md)
+- [205. What the last fresh seeds found](205-what-the-last-fresh-seeds-found.md)
