@@ -33,7 +33,7 @@ The bound on the log's size rests on the first part alone. **This is argued from
 
 ## Together
 
-In [three runs in turn](../results/current/closed-loop.txt), write p99 fell from 68, 134 and 99 ms to 58, 103 and 75. **But the median rose from 16 to 22, 34 and 17, and the rate did not rise.**
+In three runs in turn (`git show 85e34205:results/current/closed-loop.txt`), write p99 fell from 68, 134 and 99 ms to 58, 103 and 75. **But the median rose from 16 to 22, 34 and 17, and the rate did not rise.**
 Slow stretches are milder and longer. The files took 16 to 17 GB, for 14 to 15. Other changes were in that build too, and the slower freeing is a suspect. The stalls are not mended.
 
 ## Tests

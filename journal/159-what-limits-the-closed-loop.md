@@ -43,7 +43,7 @@ So samples with 500,000 keys reach either 2.0M or 175,000 a core-second, and non
 
 ## Whole runs said otherwise
 
-[Three runs in turn with 5M keys](../results/current/closed-loop.txt) had 1,691, 1,447 and 1,664 thousand a second, against 1,737, 1,679 and 1,685 at 69a0d942.
+Three runs in turn with 5M keys (`git show 85e34205:results/current/closed-loop.txt`) had 1,691, 1,447 and 1,664 thousand a second, against 1,737, 1,679 and 1,685 at 69a0d942.
 For a core-second they had 131, 112 and 123 thousand, against 127, 136 and 145. Their best seconds did 2.05M against 1.91, but slow stretches lasted longer, and **the samples had misled us.**
 So the peak calls a loop after 2 ms again, and only the wait for readers stays. That combination was not measured on a quiet host.
 The new build had all of the day's other changes too. About 1,150 writes in each of its runs were not applied at first, which is not explained.
