@@ -4,7 +4,7 @@
 
 After [122](122-where-the-bars-of-overload-stand.md), verdicts came up to 1.2 s after an election in a surge. A throwaway build logged, for each 100 ms, how long requests were held and out, the span, and each refusal's cause. It also logged each slow write that had met an election.
 
-Unless marked, figures are single runs with five nodes on two cores of a busy machine, and 2 or 100 clients on four. Its speed varied by a third between runs. [The runs on 32 cores](../results/current/overload.txt) are in [155](155-where-the-bars-stand-now.md).
+Unless marked, figures are single runs with five nodes on two cores of a busy machine, and 2 or 100 clients on four. Its speed varied by a third between runs. The runs on 32 cores (`git show 85e34205:results/current/overload.txt`) are in [155](155-where-the-bars-stand-now.md).
 
 ## Where the time went, and what was done
 

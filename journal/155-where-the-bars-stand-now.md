@@ -1,6 +1,6 @@
 # 155. Where the bars of overload stand now
 
-[The figures](../results/current/overload.txt) are single runs on 32 cores, after [153](153-what-was-caught-goes-first.md) and [154](154-a-queue-not-a-credit.md). **No bar has had its ten runs.**
+The figures (`git show 85e34205:results/current/overload.txt`) are single runs on 32 cores, after [153](153-what-was-caught-goes-first.md) and [154](154-a-queue-not-a-credit.md). **No bar has had its ten runs.**
 
 | | 4 clients | 200 clients |
 |---|---|---|
