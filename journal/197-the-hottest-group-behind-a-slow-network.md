@@ -60,4 +60,4 @@ Dating such news from when it was asked for would refuse those holds in time. It
 
 None was changed. `TestAcceptanceRunsAPlanAndJudgesItsRecords` failed 3 times in 16 with four copies on two cores: the holds, sent 2 ms after the fault was due, committed under the old leader.
 A signal to a process stops one thread first, and the others serve while it waits for a core. `accept` now stops each thread, and sends the holds after 10 ms, which count in their time. We did not try the two apart.
-With six copies it then passed 28 times in 30. The other two had drawn the same addresses, and sold in one cluster.
+With six copies it then passed 28 times in 30. The other two had drawn the same addresses, and sold in one cluster. One of them reported 29 wrong answers, which we put down to the other's writes to its seats.
