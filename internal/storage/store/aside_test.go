@@ -268,6 +268,30 @@ func TestATornStartOfTheNewLogDoesNotHideTheOld(t *testing.T) {
 	}
 }
 
+// The second torn header must not pass for proof that the first one's batch was finished.
+func TestTwoTornStartsOfANewLogDoNotHideTheOld(t *testing.T) {
+	mem, s, state := bootstrapped(t)
+	must(t, s.Close())
+	old := files(mem, "log", ".wal")
+	for range 2 {
+		before := len(files(mem, "log", ".wal"))
+		s, _ := open(t, unreadableFile{mem, old[0]})
+		must(t, s.Close())
+		mem = mem.Kill()
+		must(t, mem.Rename(files(mem, "log", ".aside")[0], testDir+"/log/end")) // the notes become the mark only after the batch
+		mem.Edit(files(mem, "log", ".wal")[before], func(b []byte) []byte {
+			const header = 72
+			clear(b[header:])
+			return b
+		})
+	}
+	for range 2 {
+		s, replicas := open(t, mem)
+		must(t, s.Close())
+		expect(t, replicas, state, "1/9 1 1 1")
+	}
+}
+
 // A start cannot read the log, but can read the one that was set aside before it. It crashes while it writes a third.
 func TestACrashWhileSettingAsideASecondLogKeepsItsEntries(t *testing.T) {
 	mem, s, state := bootstrapped(t)

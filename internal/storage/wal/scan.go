@@ -48,7 +48,10 @@ func (f folder) survey(numbers []uint64) (s survey, err error) {
 	block := vfs.Buffer(vfs.Block)
 	s.salts, s.unreadable = map[uint64]uint64{}, map[uint64]error{}
 	var claimed uint64
-	for _, number := range numbers {
+	for i, number := range numbers {
+		if i > 0 && number != numbers[i-1]+1 {
+			claimed = s.oldest // a log that is begun afresh does not show that the batch before it was finished
+		}
 		h, err := f.firstHeader(number, block)
 		if err == errNoHeader {
 			continue
