@@ -195,4 +195,6 @@ Models wrote and checked all of it. An entry describes the code of its time, and
 - [201. A plainer manual](201-a-plainer-manual.md)
 - [202. Power cuts that reach the drive, and a proxy whose timeouts added up](202-power-cuts-that-reach-the-drive.md)
 - [203. The last check](203-the-last-check.md)
+- [204. The final figures](204-the-final-figures.md)
 - [205. What the last fresh seeds found](205-what-the-last-fresh-seeds-found.md)
+- [206. Two torn starts hid the log](206-two-torn-starts.md)
