@@ -26,6 +26,8 @@ const (
 
 	DifferenceLevel Level = 9 // maps travel as differences, and a new leader makes no new map
 	LeaderZoneLevel Level = 9 // [Map.LeaderZone]
+
+	OwnFenceLevel Level = 10 // fences that end the proofs of one replica alone
 )
 
 // firstLevel is that of a cluster whose map was written before there were levels.

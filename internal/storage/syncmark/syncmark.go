@@ -3,11 +3,12 @@
 // The mark is a file in memory, outside the folder. So no copy of a disk has it, it outlasts
 // the process, and it ends with the boot. It is made of records, each written whole by one call.
 //
-//	mark    = origin  end  (replica | file)...
+//	mark    = origin  end  (replica | file | fence)...
 //	origin  = chain  machine  booted
 //	end     = salt  segment  offset  sum
 //	replica = 1  group  replica  fence:2  trusted:2
 //	file    = 2  sum(name)  sum(contents)  sum(next contents)
+//	fence   = 3  group<<32|place  replica  fence:2
 //
 // Invariants:
 //  1. The mark has each sync before anything that rests on it leaves the node. So a crash
@@ -77,7 +78,10 @@ type key [2]uint64
 const (
 	replicaKind = iota + 1
 	fileKind
+	fenceKind
 )
+
+func fenceKey(g cluster.GroupID, place int) key { return key{fenceKind, uint64(g)<<32 | uint64(place)} }
 
 func fileKey(name string) key { return key{fileKind, xxh3.HashString(name)} }
 
@@ -201,12 +205,23 @@ func (m *Mark) Replacing(name string, data []byte) {
 // Replaced notes that it has them.
 func (m *Mark) Replaced(name string, data []byte) {
 	k, sum := fileKey(name), xxh3.Hash(data)
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	m.set(record{k[0], k[1], sum, sum})
 }
 
-// SetProof keeps p for g's replica.
+// SetProof keeps p for g's replica. A crash between its writes loses no fence, since one that leaves
+// its place has moved to an earlier one, or is covered by p.Fence.
 func (m *Mark) SetProof(g cluster.GroupID, p disk.Proof) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	m.set(record{replicaKind, uint64(g), uint64(p.Replica), p.Fence.Term, p.Fence.Index, p.Trusted.Term, p.Trusted.Index})
+	for place, own := range p.Own {
+		k := fenceKey(g, place)
+		if _, used := m.places[k]; used || own.Replica != 0 {
+			m.set(record{k[0], k[1], uint64(own.Replica), own.At.Term, own.At.Index})
+		}
+	}
 }
 
 // Proof returns what SetProof was last given for g, or zero.
@@ -218,7 +233,14 @@ func (m *Mark) Proof(g cluster.GroupID) disk.Proof {
 		return disk.Proof{}
 	}
 	r := m.records[at]
-	return disk.Proof{Replica: cluster.ReplicaID(r[2]), Fence: disk.Position{Term: r[3], Index: r[4]}, Trusted: disk.Position{Term: r[5], Index: r[6]}}
+	p := disk.Proof{Replica: cluster.ReplicaID(r[2]), Fence: disk.Position{Term: r[3], Index: r[4]}, Trusted: disk.Position{Term: r[5], Index: r[6]}}
+	for place := range p.Own {
+		if at, ok := m.places[fenceKey(g, place)]; ok {
+			r := m.records[at]
+			p.Own[place] = disk.OwnFence{Replica: cluster.ReplicaID(r[2]), At: disk.Position{Term: r[3], Index: r[4]}}
+		}
+	}
+	return p
 }
 
 // Drop empties the mark for the rest of this run.
@@ -246,8 +268,6 @@ func (m *Mark) release() {
 
 // set writes a record that begins with its key.
 func (m *Mark) set(r record) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
 	at, ok := m.places[key(r[:2])]
 	if !ok && m.file != nil {
 		at = len(m.records)
