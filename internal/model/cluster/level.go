@@ -27,6 +27,10 @@ const (
 	DifferenceLevel Level = 9 // maps travel as differences, and a new leader makes no new map
 	LeaderZoneLevel Level = 9 // [Map.LeaderZone]
 
+	MeterLevel  Level = 10 // a write fails if it does too much work, and a sequence ends at a part that has its ID
+	RetypeLevel Level = 10 // a TXN may delete a pool, and then use its key for a string
+	LuaLevel    Level = 10 // scripts are closer to Redis's, and their random numbers depend on their IDs
+
 	OwnFenceLevel Level = 10 // fences that end the proofs of one replica alone
 )
 
