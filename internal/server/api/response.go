@@ -182,9 +182,15 @@ func appendValue(dst []byte, v resp.Version, reply value.Value) []byte {
 	case value.Array:
 		dst = resp.AppendArray(dst, count(reply.Elements()))
 		for e := range reply.Elements() {
-			dst = appendValue(dst, v, e)
+			if e.Failed() { // even in the node's own words, it does not speak for the whole write
+				dst = resp.AppendError(dst, shownError(e.Message()))
+			} else {
+				dst = appendValue(dst, v, e)
+			}
 		}
 		return dst
+	case value.Error:
+		return resp.AppendError(dst, shownError(reply.Message()))
 	}
 	if !reply.Failed() {
 		return appendFailure(dst, "ERR this node cannot show the reply; upgrade it")
@@ -205,7 +211,7 @@ func shownSize(reply value.Value) int {
 			size += shownSize(e)
 		}
 	case reply.Failed():
-		size += len(reply.Message())
+		size += len(scriptMark) + len(reply.Message())
 	case reply.Kind == value.Integer:
 		size += len("-9223372036854775808")
 	default:

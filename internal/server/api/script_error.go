@@ -1,0 +1,33 @@
+package api
+
+import (
+	"slices"
+	"strings"
+)
+
+// A script chooses the text of its errors, and clients act on an error's text: they take it for a verdict, send a whole
+// pipeline again, or go to another address. So a text on which any of them would act is marked on its way out.
+// The group keeps it as the script wrote it, and so this is no part of the log's format.
+
+const scriptMark = "ERR script: "
+
+// reservedStarts are prefixes and not words, since rueidis and others take ASKING for ASK.
+var reservedStarts = []string{
+	"COMMITTED", "UNKNOWN", "NOTAPPLIED", "NOTREADY", "REFUSED", "EXPIRED", "IDREUSED", "IDAHEAD", "SEALED", "TRIMMED",
+	"OOM", "EXECABORT", "CROSSSLOT", "NOAUTH", "NOPERM", "WRONGPASS", "NOPROTO",
+	"MOVED", "ASK", "REDIRECT", "TRYAGAIN", "CLUSTERDOWN", "MASTERDOWN", "LOADING", "READONLY", "NOREPLICAS",
+	"ERR max number of clients", "ERR invalid password", "ERR Client sent AUTH", "ERR AUTH", // lost connections, to redis-py or go-redis
+	"Connection is closed", // to ioredis's cluster client
+}
+
+// reservedAnywhere spoils what ioredis and go-redis look for in the whole of a text.
+var reservedAnywhere = strings.NewReplacer("NOSCRIPT", "noscript", "-READONLY", "-readonly")
+
+// shownError returns the text to send for an error that a script may have worded.
+func shownError(text string) string {
+	shown := reservedAnywhere.Replace(text)
+	if shown != text || slices.ContainsFunc(reservedStarts, func(start string) bool { return strings.HasPrefix(text, start) }) {
+		return scriptMark + shown
+	}
+	return text
+}
