@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/value"
 )
 
@@ -18,12 +20,18 @@ var ErrTrimmed = errors.New("verdict: the changes after this cursor are no longe
 
 // A Scope is the keys that are listed or followed together.
 type Scope struct {
-	key        string
-	wholeGroup bool
+	key    string
+	extent string // SCANV's word for all that goes with key, TAG or GROUP; or empty if key is a prefix
 }
 
-// Tag returns the Scope of the keys that have a {tag}, which is given without its braces.
-func Tag(tag string) Scope { return Scope{key: "{" + tag + "}"} }
+// has reports whether s has a key that CHANGES gave for it. To CHANGES, a key without a tag is its own tag.
+func (s Scope) has(key []byte) bool {
+	_, tagged := cluster.Tag(key)
+	return tagged || s.extent == "GROUP"
+}
+
+// Tag returns the Scope of the keys that have a {tag}, at their start or further on. It is given without its braces.
+func Tag(tag string) Scope { return Scope{"{" + tag + "}", "TAG"} }
 
 // WholeGroup returns the Scope of all keys in a group, from 0 up to [Client.Groups].
 func (c *Client) WholeGroup(group int) Scope {
@@ -32,7 +40,7 @@ func (c *Client) WholeGroup(group int) Scope {
 	}
 	for i := 0; ; i++ {
 		if key := strconv.Itoa(i); c.Group([]byte(key)) == group {
-			return Scope{key, true}
+			return Scope{key, "GROUP"}
 		}
 	}
 }
@@ -59,14 +67,14 @@ const Now = "$"
 const feedPause = 15 * time.Millisecond
 
 // List yields the keys of a scope, each as a "set". It yields at least one page, and all have the same Cursor: the keys
-// of all pages, and then the changes after that cursor, give a true map. After an error it tries again, unless the loop ends or ctx has.
+// of all pages, and then the changes after that cursor, give a true map. It treats errors as [Client.Changes] does.
 func (c *Client) List(ctx context.Context, s Scope) iter.Seq2[Page, error] {
 	return func(yield func(Page, error) bool) {
 		next, first := "0", ""
 		for {
 			cmd := new(Command).begin("SCANV").word(next)
-			if s.wholeGroup {
-				cmd.word("GROUP").key([]byte(s.key))
+			if s.extent != "" {
+				cmd.word(s.extent).key([]byte(s.key))
 			} else {
 				cmd.word("MATCH").word(globEscaper.Replace(s.key) + "*")
 				cmd.slot, cmd.keys = cluster.Slot([]byte(s.key)), 1
@@ -84,7 +92,7 @@ func (c *Client) List(ctx context.Context, s Scope) iter.Seq2[Page, error] {
 			}
 			page := Page{Cursor: first}
 			for row := range rowsOf(reply[2]) {
-				ttl := time.Duration(max(row[3].N, 0)) * time.Millisecond
+				ttl := time.Duration(min(max(row[3].N, 0), math.MaxInt64/int64(time.Millisecond))) * time.Millisecond
 				page.Changes = append(page.Changes, Change{"set", string(row[0].Body), bytesOrNil(row[1]), uint64(row[2].N), ttl})
 			}
 			if !yield(page, nil) || next == "0" {
@@ -97,14 +105,14 @@ func (c *Client) List(ctx context.Context, s Scope) iter.Seq2[Page, error] {
 var globEscaper = strings.NewReplacer(`\`, `\\`, `*`, `\*`, `?`, `\?`, `[`, `\[`)
 
 // Changes yields the committed changes to a scope after cursor, once each and in the log's order, through elections and moves.
-// A page may be empty, and then only moves the cursor. After [ErrTrimmed] or the end of ctx it stops.
+// A page may be empty, and then only moves the cursor. It stops after [ErrTrimmed], an invalid scope or cursor, or the end of ctx.
 // After any other error it tries again from the same place, unless the loop ends.
 func (c *Client) Changes(ctx context.Context, s Scope, cursor string) iter.Seq2[Page, error] {
 	const manyChanges, manyBytes = 100, 16 << 10
 	return func(yield func(Page, error) bool) {
 		for cursor := cursor; ; {
 			cmd := new(Command).begin("CHANGES").key([]byte(s.key)).word(cursor)
-			if s.wholeGroup {
+			if s.extent == "GROUP" {
 				cmd.word("GROUP")
 			}
 			reply, err := c.readParts(ctx, cmd, 2)
@@ -116,6 +124,9 @@ func (c *Client) Changes(ctx context.Context, s Scope, cursor string) iter.Seq2[
 			}
 			page := Page{Cursor: string(reply[0].Body)}
 			for row := range rowsOf(reply[1]) {
+				if !s.has(row[1].Body) {
+					continue
+				}
 				page.Changes = append(page.Changes, Change{Kind: string(row[0].Body), Key: string(row[1].Body), Value: bytesOrNil(row[2]), Version: uint64(row[3].N)})
 			}
 			if page.Cursor != cursor && !yield(page, nil) {
@@ -134,6 +145,9 @@ func (c *Client) Changes(ctx context.Context, s Scope, cursor string) iter.Seq2[
 func (c *Client) Follow(ctx context.Context, prefix string) iter.Seq[map[string][]byte] {
 	if _, rest, _ := strings.Cut(prefix, "{"); strings.Index(rest, "}") < 1 {
 		panic("verdict: the prefix to follow has no {tag}: " + prefix)
+	}
+	if len(globEscaper.Replace(prefix)) >= command.MaxKey {
+		panic("verdict: the prefix to follow is too long: " + prefix)
 	}
 	return func(yield func(map[string][]byte) bool) {
 		for c.followUntilTrimmed(ctx, prefix, yield) {
@@ -206,7 +220,9 @@ func bytesOrNil(v Value) []byte {
 
 // mayRetry reports whether a read that has failed is worth making again, and if so waits a little.
 func mayRetry(ctx context.Context, err error) bool {
-	if ctx.Err() != nil || errors.Is(err, ErrTrimmed) || errors.Is(err, ErrClosed) {
+	reply, _ := errors.AsType[ServerError](err)
+	invalid := reply.Code() == "ERR" || errors.Is(err, ErrLimit)
+	if invalid || ctx.Err() != nil || errors.Is(err, ErrTrimmed) || errors.Is(err, ErrClosed) {
 		return false
 	}
 	pause(ctx)

@@ -42,10 +42,10 @@ func parseCursor(word, clusterID string, g cluster.GroupID) (feed.Position, erro
 	}
 	group, rest, _ := strings.Cut(word, "-")
 	first, rest, _ := strings.Cut(rest, "-")
-	second, issuer, _ := strings.Cut(rest, "-")
+	second, issuer, whole := strings.Cut(rest, "-")
 	index, badIndex := strconv.ParseUint(first, 10, 63)
 	skip, badSkip := strconv.ParseUint(second, 10, 32)
-	if badIndex != nil || badSkip != nil || group != strconv.Itoa(int(g)) {
+	if !whole || badIndex != nil || badSkip != nil || issuer == clusterID && group != strconv.Itoa(int(g)) { // another cluster may have other groups
 		return feed.Position{}, errFeedCursor
 	}
 	if issuer != clusterID {

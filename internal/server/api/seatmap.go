@@ -15,7 +15,7 @@ import (
 
 // This file has the listing of one tag: SCANV, and a SCAN whose pattern fixes a tag.
 
-const errNoTag failure = "ERR SCANV needs a MATCH pattern that fixes a whole {tag} before any wildcard, such as {gig:sec7}:*"
+const errNoTag failure = "ERR SCANV needs a MATCH pattern that fixes a whole {tag} before any wildcard, such as {gig:sec7}:*, or TAG and a key that has one"
 
 // tagOfPattern returns the tag that all keys that match pattern have, if there is one.
 func tagOfPattern(pattern []byte) (tag []byte, fixed bool) {
@@ -29,16 +29,22 @@ func tagOfPattern(pattern []byte) (tag []byte, fixed bool) {
 	return cluster.Tag(literal)
 }
 
-// SCANV cursor [MATCH pattern] [COUNT n] [TYPE type] [GROUP key]
+// SCANV cursor [MATCH pattern] [COUNT n] [TYPE type] [GROUP key | TAG key]
 func scanV(c *conn, args [][]byte) error {
 	s, err := parseScan(args, true)
 	if err != nil {
 		return err
 	}
+	if s.groupOf != nil && s.tagOf != nil {
+		return syntax.ErrSyntax
+	}
 	if s.groupOf != nil {
 		return c.startList(s, cluster.Slot(s.groupOf), command.Page{WholeGroup: true})
 	}
 	tag, fixed := tagOfPattern(s.pattern)
+	if s.tagOf != nil {
+		tag, fixed = cluster.Tag(s.tagOf)
+	}
 	if !fixed {
 		return errNoTag
 	}
