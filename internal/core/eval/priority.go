@@ -1,13 +1,45 @@
 package eval
 
 import (
+	"slices"
+
 	"github.com/tallyhoe/verdict/internal/core/kv"
 	"github.com/tallyhoe/verdict/internal/model/command"
+	"github.com/tallyhoe/verdict/internal/model/effect"
 )
 
-// Priority returns w's priority, judged by the keys that are as they were at version. For one write and
-// version it must never rise, so [kv.Ordinary] is always safe.
+// Priority returns w's priority, judged by the keys that are as they were at version. For one write and any
+// version but [kv.AsTheyAre] it must never rise, so [kv.Ordinary] is always safe.
 func (e *Evaluator) Priority(view kv.View, w command.Write, version uint64) kv.Priority {
+	p := e.priorityByForm(view, w, version)
+	if version == kv.AsTheyAre && p < kv.Releases {
+		return max(p, e.priorityByEffects(view, w))
+	}
+	return p
+}
+
+// priorityByEffects runs w. That finds the releases which are made by a script, or by a transaction that also reads,
+// and the watches that those and confirms begin with.
+func (e *Evaluator) priorityByEffects(view kv.View, w command.Write) kv.Priority {
+	if kind := w.Kind(); kind != command.General && kind != command.Multi && kind != command.Watch {
+		return kv.Ordinary
+	}
+	effects, reply := e.Run(view, w)
+	has := func(kind effect.Kind) bool {
+		return slices.ContainsFunc(effects, func(e effect.Effect) bool { return e.Kind == kind })
+	}
+	switch {
+	case len(effects) == 0 || len(reply.Body) > command.SmallResponse || e.tx.grows():
+		return kv.Ordinary
+	case has(effect.Delete):
+		return kv.Releases
+	case w.Kind() == command.Watch && !has(effect.WatchAbsent):
+		return kv.Confirms
+	}
+	return kv.Ordinary
+}
+
+func (e *Evaluator) priorityByForm(view kv.View, w command.Write, version uint64) kv.Priority {
 	t := &e.tx
 	t.begin(view, 0)
 	switch w.Kind() {

@@ -1,16 +1,24 @@
 package kv
 
-import "github.com/tallyhoe/verdict/internal/model/outcome"
+import (
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
+)
 
 // clocks is what the stamps of the entries so far have settled. The stamps alone decide it.
 type clocks struct {
 	time, floor, mark int64
 	stopwatch         int64 // in milliseconds
 	retention         retention
+	level             cluster.Level // whose rules the last entry follows
 }
 
 // advance takes in the next entry's stamp, and reports whether the floor or the mark has risen.
 func (c *clocks) advance(at Stamp) (risen bool) {
+	// A new leader's node may not have heard yet that the cluster's level has risen.
+	if c.level < cluster.RisingLevel || at.Level > c.level {
+		c.level = at.Level
+	}
 	c.time = max(c.time, at.Time)
 	c.stopwatch = max(c.stopwatch, at.Reading())
 	c.retention.advance(c.time, at.Retention)

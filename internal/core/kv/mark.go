@@ -20,6 +20,7 @@ func (s *State) forget() {
 	if s.outcomes.brief > 0 { // or the search for them would miss the cache at every entry
 		s.outcomes.forget(briefDates, mark)
 	}
+	s.forgetRefusals(0, floor)
 	s.thresholds.forget(0, floor)
 	s.thresholds.forget(briefDates, mark)
 	s.responses.forget(s.floor)

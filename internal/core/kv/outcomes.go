@@ -21,6 +21,7 @@ type outcomes struct {
 	forgotten []*bucket
 	count     int64 // of rows in buckets
 	brief     int64 // those of them that brief IDs have
+	refusals  int64 // and those in buckets of refusals
 	latest    int   // where the bucket was that a row was last added to
 }
 
@@ -34,7 +35,16 @@ func (t *outcomes) search(date int64) (int, bool) {
 
 // find returns the bucket and the number of id's row, if it has one.
 func (t *outcomes) find(id outcome.ID) (_ *bucket, number uint32, ok bool) {
-	i, ok := t.search(bucketDate(id))
+	date := bucketDate(id)
+	b, number, ok := t.findIn(date, id)
+	if !ok && t.refusals > 0 {
+		return t.findIn(refusalDates+date, id)
+	}
+	return b, number, ok
+}
+
+func (t *outcomes) findIn(date int64, id outcome.ID) (_ *bucket, number uint32, ok bool) {
+	i, ok := t.search(date)
 	if !ok {
 		return nil, 0, false
 	}
@@ -47,9 +57,8 @@ func (t *outcomes) find(id outcome.ID) (_ *bucket, number uint32, ok bool) {
 	return nil, 0, false
 }
 
-// add records the outcome of id, which must not have one.
-func (t *outcomes) add(id outcome.ID, h command.Hash, o *outcome.Outcome) {
-	date := bucketDate(id)
+// add records the outcome of id, which must not have one, in the bucket for date.
+func (t *outcomes) add(date int64, id outcome.ID, h command.Hash, o *outcome.Outcome) {
 	i, ok := t.search(date)
 	if !ok {
 		t.buckets = slices.Insert(t.buckets, i, newBucket(t.mem, date))
@@ -64,7 +73,10 @@ func (t *outcomes) add(id outcome.ID, h command.Hash, o *outcome.Outcome) {
 
 func (t *outcomes) tally(date, rows int64) {
 	t.count += rows
-	if date >= briefDates {
+	switch {
+	case date >= refusalDates:
+		t.refusals += rows
+	case date >= briefDates:
 		t.brief += rows
 	}
 }

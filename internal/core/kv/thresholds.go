@@ -3,14 +3,16 @@ package kv
 import (
 	"cmp"
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/model/room"
 )
 
-// This file refuses writes for whose outcomes there is no room. Such a refusal leaves no row, and
-// yet must hold for every copy of the write, also for one that comes when there is room again.
+// This file refuses writes for whose outcomes there is no room. Such a refusal must hold for every copy of the
+// write, also for one that comes when there is room again. All copies under a brief ID are the same, since one node
+// makes them, so a threshold is enough. For a client's ID it is not; see refusals.go.
 
 // A threshold stands for all the refused writes whose IDs belong in one bucket. It lets a write
 // of that bucket pass only if the write's priority is at least the threshold's minimum.
@@ -51,14 +53,20 @@ func (ts *thresholds) forget(from, to int64) {
 	*ts = slices.Delete(*ts, i, j)
 }
 
-// MayRefuse reports whether any write under id could be refused by [State.AlreadyRefused].
+// MayRefuse reports whether any write under id could be refused in an entry that has room for its outcome.
 func (s *State) MayRefuse(id outcome.ID) bool {
 	_, found := s.thresholds.search(bucketDate(id))
+	if !found && s.outcomes.refusals > 0 { // its date may yet be closed
+		_, found = s.outcomes.search(refusalDates + bucketDate(id))
+	}
 	return found
 }
 
-// A Judge returns the priority of a write, judged by the keys that are as they were at version.
+// A Judge returns the priority of a write, judged by the keys that are as they were at version, or by [AsTheyAre].
 type Judge func(version uint64) Priority
+
+// AsTheyAre stands for a version where a write's priority may rise later, and so can rest on anything.
+const AsTheyAre = math.MaxUint64
 
 // AlreadyRefused returns the refusal of a write whose id has no outcome, if a threshold has settled that already.
 // void is the reason for which the write voids its ID, or 0.
@@ -89,8 +97,20 @@ func (s *State) leastPriority(id outcome.ID) Priority {
 }
 
 // Refuse returns why a write in the current entry, whose id has no outcome, is not to be executed or recorded, or 0.
-// It raises the threshold that keeps that true.
+// It sees to it that this stays true.
 func (s *State) Refuse(id outcome.ID, void outcome.Reason, priority Judge) outcome.Reason {
+	if !s.refusesByID(id) {
+		return s.refuseByThreshold(id, void, priority)
+	}
+	if least := s.leastPriority(id); least == Ordinary || priority(AsTheyAre) >= least {
+		return 0
+	}
+	why := cmp.Or(void, outcome.NoRoom)
+	s.void(id, why)
+	return why
+}
+
+func (s *State) refuseByThreshold(id outcome.ID, void outcome.Reason, priority Judge) outcome.Reason {
 	t := threshold{bucketDate(id), s.keys.version, s.leastPriority(id)}
 	i, found := s.thresholds.search(t.date)
 	if found {
@@ -135,5 +155,6 @@ func (l *Loader) threshold(b []byte) (rest []byte, err error) {
 		return nil, errors.New("a threshold is out of order or contradicts the header")
 	}
 	s.thresholds = append(s.thresholds, threshold{date, version, Priority(minimum)})
+	s.forgetRefusals(date, date+1) // the snapshot before a delta may have them
 	return b[thresholdSize:], nil
 }

@@ -57,7 +57,7 @@ func (s *State) Do(e *effect.Effect) {
 // it allocates, so that the table does not outgrow its retention even if the owner is too busy to call Tidy.
 func (s *State) Record(id outcome.ID, h command.Hash, o *outcome.Outcome, body []byte) {
 	s.outcomes.reclaim()
-	s.outcomes.add(id, h, o)
+	s.outcomes.add(bucketDate(id), id, h, o)
 	if len(body) > 0 {
 		s.responsesOf(id).add(o.Position, id.Time(), body)
 	}

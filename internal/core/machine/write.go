@@ -37,7 +37,7 @@ func (m *Machine) write(o *outcome.Outcome, id outcome.ID, w command.Write, offs
 		*o = known
 		return false
 	}
-	if why := s.Refuse(id, voidReason(w), func(version uint64) kv.Priority { return m.eval.Priority(s, w, version) }); why != 0 {
+	if why := s.Refuse(id, voidReason(w), func(version uint64) kv.Priority { return m.priority(w, version) }); why != 0 {
 		*o = outcome.Refusal(why)
 		return false
 	}
@@ -75,6 +75,14 @@ func (m *Machine) write(o *outcome.Outcome, id outcome.ID, w command.Write, offs
 	o.Result = reply.Head
 	s.Record(id, h, o, reply.Body)
 	return true
+}
+
+// priority may have to run w's scripts, which count even if w is then refused.
+func (m *Machine) priority(w command.Write, version uint64) kv.Priority {
+	p := m.eval.Priority(m.KV, w, version)
+	m.work.add(m.eval.Scripts())
+	m.KV.TakeRoomForItems(roomOf(m.eval.Scripts()))
+	return p
 }
 
 // do is the one place where keys change.

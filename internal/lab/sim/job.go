@@ -48,6 +48,10 @@ func (s *sim) set(g cluster.GroupID, key, value string) *job {
 	return s.txn(g, []string{"SET", key, history.Value([]byte(value))}, command.ReplyOK, step(command.Set, key, value, command.Forever))
 }
 
+func (s *sim) del(g cluster.GroupID, key string) *job {
+	return s.txn(g, []string{"DEL", key}, command.ReplySum, step(command.Delete, key, "", 0))
+}
+
 func (s *sim) incr(g cluster.GroupID) *job {
 	count := key(g, "count")
 	return s.txn(g, []string{"INCR", count}, command.ReplySum, step(command.Add, count, "", 1))
@@ -79,7 +83,7 @@ func (s *sim) anyWrite(g cluster.GroupID) *job {
 		return s.txn(g, []string{"SET", seat, token, "IFEQ", recent}, command.ReplyOK,
 			step(command.IfEqual, seat, recent, 0), step(command.Set, seat, token, command.Forever))
 	case 4, 5:
-		return s.txn(g, []string{"DEL", seat}, command.ReplySum, step(command.Delete, seat, "", 0))
+		return s.del(g, seat)
 	case 6:
 		return s.set(g, seat, token)
 	}

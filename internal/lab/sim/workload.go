@@ -113,6 +113,11 @@ func (s *sim) resend(g cluster.GroupID) {
 	for range 1 + s.rand.IntN(3) {
 		s.later(16*timeout, func() {
 			s.send(s.anyNode(), newCall(j, history.Resendable, 0), func(c *call) {
+				if c.Outcome.Reason == outcome.NoRoom && s.groups[g].state.Rules().Level >= cluster.RefusalLevel {
+					release := s.del(g, j.key)
+					release.id = j.id
+					s.send(s.anyNode(), newCall(release, history.Resendable, 0), nil)
+				}
 				if c.Outcome.Status == outcome.Committed && s.chance(0.1) {
 					other := s.set(g, j.key, "reused")
 					other.id = j.id

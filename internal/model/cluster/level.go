@@ -32,6 +32,9 @@ const (
 	LuaLevel    Level = 10 // scripts are closer to Redis's, and their random numbers depend on their IDs
 
 	OwnFenceLevel Level = 10 // fences that end the proofs of one replica alone
+
+	RisingLevel  Level = 10 // a group's state keeps its level, as its format, and no later entry has a lower one
+	RefusalLevel Level = 10 // a refusal for lack of room voids a client's ID, whatever command follows
 )
 
 // firstLevel is that of a cluster whose map was written before there were levels.

@@ -1,0 +1,119 @@
+package kv
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/command"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
+	"github.com/tallyhoe/verdict/internal/model/room"
+)
+
+// The first refusals may come before the upgrade, and later leaders may stamp the old level.
+func TestNothingCommitsUnderARefusedID(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		d := newDriver(Heap)
+		var ids []outcome.ID
+		told := map[outcome.ID]outcome.Status{}
+		anyWrite := func(t *rapid.T) command.Write {
+			confirm := command.Queue(nil).With(queuedWrite(set(seat(0), []byte("a"), 0)))
+			watched := guards(d.Version()+1, seat(0))
+			return pick(t, "write", drawSaleTxn(t), txnOf(del(seat(0))), command.NewVoid(outcome.Cancelled),
+				command.NewMulti(nil, nil, confirm), command.NewMulti(nil, watched, confirm))
+		}
+		send := func(t *rapid.T, id outcome.ID) {
+			d.begin(Stamp{Short: d.short, Level: d.level})
+			o, _ := d.Apply(id, anyWrite(t), 0)
+			first, again := told[id]
+			if !again {
+				told[id] = o.Status
+			} else if o.Status != outcome.Expired && (first == outcome.NotApplied) != (o.Status == outcome.NotApplied) {
+				t.Fatalf("%v was %v, and now has %+v", id, first, o)
+			}
+		}
+		fresh := func(t *rapid.T) {
+			ids = append(ids, outcome.NewID(d.Time(), 1, uint64(len(ids))<<2))
+			send(t, ids[len(ids)-1])
+		}
+		stock := func(*rapid.T) {
+			d.serial++
+			d.Apply(outcome.NewBriefID(d.Time(), 0, d.serial<<2), txnOf(set(seat(0), []byte("bb"), 0)), 0)
+		}
+		d.begin(Stamp{Short: room.Outcomes, Level: cluster.RefusalLevel - 1})
+		stock(t)
+		for range pick(t, "early", 0, 0, 3) {
+			fresh(t)
+		}
+		d.lack(room.Outcomes)
+		chain := chunksOf(d.State, 300)
+		d.MarkSaved(d.index)
+		t.Repeat(map[string]func(*rapid.T){
+			"new": fresh, "stock": stock,
+			"entry": func(t *rapid.T) {
+				now := d.Time() + pick[int64](t, "wait", 0, 600, 4100)
+				short := pick(t, "kept", 0, room.Outcomes, room.Outcomes|room.Reserve) | pick(t, "brief", 0, room.OldBrief, room.OldBrief|room.Brief)
+				d.begin(Stamp{Time: now, Floor: now - 9000, Short: short, Level: pick(t, "level", cluster.RefusalLevel-1, cluster.RefusalLevel)})
+			},
+			"reload": func(t *rapid.T) {
+				if base, _, _ := d.Unsaved(); base == 0 {
+					chain = chunksOf(d.State, 300)
+				} else {
+					chain = append(chain, deltaOf(d, 300)...)
+				}
+				s, err := load(Heap, chain)
+				must(t, err)
+				equal(t, "the brief outcomes' bytes", s.Use().Brief, d.Use().Brief)
+				d.State = s
+				d.MarkSaved(d.index)
+				d.begin(Stamp{Level: cluster.RefusalLevel - 1})
+			},
+			"": func(t *rapid.T) {
+				for _, id := range ids {
+					send(t, id)
+				}
+			},
+		})
+	})
+}
+
+func TestRefusalsGiveBackTheirRoomAndLetNewReleasesPass(t *testing.T) {
+	d := newDriver(Heap)
+	const entries, flood = 200, 50 // in 20 s
+	for i := range entries {
+		d.do(set(seat(i), []byte("ann"), 0))
+	}
+	for i := range entries {
+		d.begin(Stamp{Time: d.Time() + 100, Short: room.Outcomes | room.Reserve | room.OldBrief, Level: cluster.NewestLevel})
+		for range flood {
+			equal(t, "an overwrite", d.apply(txnOf(set(seat(i), nil, 0))).Reason, outcome.NoRoom)
+		}
+		equal(t, "a cancellation", d.apply(command.NewVoid(outcome.Cancelled)).Reason, outcome.Cancelled)
+		equal(t, "a release", d.apply(txnOf(del(seat(i)))).Status, outcome.Committed)
+	}
+	equal(t, "at most five seconds of refusals are kept", d.outcomes.refusals <= 50*(flood+1), true)
+
+	before := d.Use().Total()
+	d.lack(room.Outcomes | room.Brief)
+	for range flood {
+		equal(t, "an overwrite", d.apply(txnOf(set(seat(0), nil, 0))).Reason, outcome.NoRoom)
+	}
+	equal(t, "without any room, a refusal takes none", d.Use().Total() <= before, true)
+}
+
+func TestTheLevelNeverFalls(t *testing.T) {
+	d := newDriver(Heap)
+	d.begin(Stamp{Level: cluster.RisingLevel - 1})
+	equal(t, "the last release's format", bytes.HasPrefix(slices.Concat(chunksOf(d.State, ChunkSize)...)[numberSize:], []byte{headerTag, 8}), true)
+	d.begin(Stamp{Level: cluster.RisingLevel})
+	d.reload(t)
+	var o Overlay
+	o.Reset(d.State)
+	o.Begin(d.index+1, Stamp{Level: cluster.RisingLevel - 1})
+	d.begin(Stamp{Level: cluster.RisingLevel - 1})
+	equal(t, "the state's level", d.Rules().Level, cluster.RisingLevel)
+	equal(t, "the overlay's level", o.Rules().Level, cluster.RisingLevel)
+}
