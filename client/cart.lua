@@ -76,27 +76,36 @@ if step == 'open' then
 end
 if step == 'open' or step == 'resume' then
   local record = call('GET', order)
+  if not record then -- it was deleted meanwhile
+    call('DEL', open)
+    return 'pending'
+  end
   if record:sub(1, 4) ~= 'open' then return record:sub(1, 4) end
   return {cjson.decode(record:sub(6))[1][1], 'lock', cart, key, record:sub(6), '1'}
 elseif step == 'close' then
-  if call('DEL', open) == 1 then call('SETRANGE', order, 0, ARGV[3]) end
+  if call('DEL', open) == 1 and call('EXISTS', order) == 1 then call('SETRANGE', order, 0, ARGV[3]) end
   return ARGV[3]
 end
 
 -- A part's state goes from none to 'void', or from none to 'lock' and then to 'sold' or 'void'.
+-- One that is sold proves that the cart is, even if another part's keys have since been deleted.
 local list, parts, at, mark = ARGV[3], cjson.decode(ARGV[4]), tonumber(ARGV[5]), key .. '/cart:' .. cart
 local items, state = parts[at][2], call('GET', mark)
-if step == 'lock' then
-  if not state then
-    state = lock(items)
-    call('SET', mark, state)
-  end
-  if state == 'void' then step, at = 'void', 0 elseif at == #parts then step, at = 'sold', 0 end
-else
-  if state ~= step then
-    if step == 'sold' then sell(items) else release(items, state and #items or 0) end
-    call('SET', mark, step)
-  end
-  if at == #parts then return {list, 'close', cart, step} end
+if step == 'lock' and not state then
+  state = lock(items)
+  call('SET', mark, state)
+elseif step == 'sold' and state == 'lock' then
+  sell(items)
+  call('SET', mark, step)
+elseif step == 'void' and (state == 'lock' or not state) then
+  release(items, state and #items or 0)
+  call('SET', mark, step)
+end
+if step ~= 'sold' and state == 'sold' or step == 'lock' and state == 'void' then
+  step, at = state, 0
+elseif step == 'lock' and at == #parts then
+  step, at = 'sold', 0
+elseif at == #parts then
+  return {list, 'close', cart, step}
 end
 return {parts[at + 1][1], step, cart, list, ARGV[4], tostring(at + 1)}

@@ -28,7 +28,11 @@ func (c *Command) Hold(seat, token []byte, ttl time.Duration) *Command {
 }
 
 // HoldAll takes all of seats, or none if any is taken. They must share a {tag}.
+// For one seat it is [Command.Hold], so that either can resume the other's ID, in any language.
 func (c *Command) HoldAll(seats [][]byte, token []byte, ttl time.Duration) *Command {
+	if len(seats) == 1 {
+		return c.Hold(seats[0], token, ttl)
+	}
 	c.begin("MSETEX").number(int64(len(seats)))
 	for _, seat := range seats {
 		c.key(seat).value(token)

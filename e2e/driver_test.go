@@ -22,6 +22,7 @@ import (
 //	extend ID token ms seat    reserve ID pool token n ms limit    cancel ID key   finish
 //	confirm ID token sold seat claim | unreserve ID pool token     id              follow prefix
 //	release ID token seat      refund ID pool n                    pool pool       map
+//	fail key code, which gives the error of a script that fails with that code
 //
 // An outcome is "won N", "lost", "failed", "not-applied REASON" or "unknown ID". A wrong call is "refused".
 type driver func(line string) string
@@ -78,6 +79,8 @@ func (d *goDriver) call(line string) string {
 		return fmt.Sprint(p.Limit, p.Sold, p.Held)
 	case "cart":
 		return d.cart(w[1], w[2:])
+	case "fail":
+		return fmt.Sprint(d.c.Eval(ctx, "return {err=ARGV[1] .. ' to row B'}", w[1:2], w[2:]).Err)
 	case "finish":
 		d.c.FinishCarts(ctx)
 		return "ok"

@@ -1,7 +1,7 @@
 // Seats, pools, carts and the feed of a Verdict cluster, through `verdict proxy`. See docs/gateways.md.
 import { randomUUID } from "node:crypto";
 import { readFileSync } from "node:fs";
-import { Connections, Refused, Trimmed, Unavailable } from "./connection.mjs";
+import { Connections, Refused, Trimmed, Unavailable, slotOfKey } from "./connection.mjs";
 
 export { Refused, Trimmed, Unavailable };
 
@@ -93,8 +93,17 @@ export class Verdict {
    * Reads keys. Those of one tag are read at one instant.
    * @param {string[]} keys @returns {Promise<(string | null)[]>}
    */
-  get(...keys) {
-    return this.#proxy.ask("MGET", ...keys);
+  async get(...keys) {
+    // One MGET over several slots would hold up its connection for as long as any of their groups is down.
+    /** @type {Map<number, number[]>} */
+    const bySlot = new Map();
+    keys.map(slotOfKey).forEach((slot, i) => bySlot.get(slot)?.push(i) ?? bySlot.set(slot, [i]));
+    const values = new Array(keys.length);
+    await Promise.all([...bySlot.values()].map(async (indexes) => {
+      const found = await this.#proxy.ask("MGET", ...indexes.map((i) => keys[i]));
+      indexes.forEach((i, at) => (values[i] = found[at]));
+    }));
+    return values;
   }
 
   /**
@@ -105,11 +114,14 @@ export class Verdict {
     return this.#proxy.ask("PTTL", key);
   }
 
+  // The calls on seats send the commands that docs/gateways.md names, so that any language can resume an ID.
+
   /**
    * Takes seats of one tag, if all are free.
    * @param {string[]} seats @param {string} token @param {number} ttlMs @param {WriteOptions} [options]
    */
   hold(seats, token, ttlMs, options) {
+    if (seats.length === 1) return this.write(["SET", seats[0], token, "NX", "PX", ttlMs], options);
     return this.write(["MSETEX", seats.length, ...seats.flatMap((seat) => [seat, token]), "NX", "PX", ttlMs], options);
   }
 
@@ -117,8 +129,9 @@ export class Verdict {
    * Gives seats of one tag a new time to live, if `token` holds them all.
    * @param {string[]} seats @param {string} token @param {number} ttlMs @param {WriteOptions} [options]
    */
-  extend(seats, token, ttlMs, options) {
-    return this.write(ifHeld(seats, token, "SET", token, "PX", ttlMs), options);
+  async extend(seats, token, ttlMs, options) {
+    if (ttlMs <= 0) throw new Refused("a time to live must be above 0"); // PEXPIRE would free them
+    return this.write(ifHeld(seats, token, "PEXPIRE", ttlMs), options);
   }
 
   /**
@@ -126,6 +139,7 @@ export class Verdict {
    * @param {string[]} seats @param {string} token @param {string} sold @param {WriteOptions} [options]
    */
   confirm(seats, token, sold, options) {
+    if (seats.length === 1) return this.write(["SET", seats[0], sold, "IFEQ", token], options);
     return this.write(ifHeld(seats, token, "SET", sold), options);
   }
 
@@ -134,6 +148,7 @@ export class Verdict {
    * @param {string[]} seats @param {string} token @param {WriteOptions} [options]
    */
   release(seats, token, options) {
+    if (seats.length === 1) return this.write(["DELIFEQ", seats[0], token], options);
     return this.write(ifHeld(seats, token, "DEL"), options);
   }
 
@@ -271,8 +286,11 @@ export class Verdict {
   /** @param {any} step @returns {Promise<CartState>} */
   async #runCart(step) {
     while (Array.isArray(step)) {
-      const outcome = await this.write(["EVAL", CART_SCRIPT, 1, ...step]);
-      if (outcome.status !== "committed") return "pending";
+      const outcome = await this.write(["EVAL", CART_SCRIPT, 1, ...step]).catch((e) => {
+        if (step[1] === "open" || step[1] === "resume") throw e;
+        return null; // the steps before this one have taken effect
+      });
+      if (outcome?.status !== "committed") return "pending";
       if (outcome.error?.startsWith("BADCART")) throw new Refused(outcome.error);
       step = outcome.result;
     }

@@ -2,6 +2,7 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import slotOf from "cluster-key-slot";
 import { Redis } from "ioredis";
+import { decode, encode } from "./text.mjs";
 
 /** The command is wrong or not allowed. This call changed nothing. */
 export class Refused extends Error {}
@@ -12,13 +13,15 @@ export class Trimmed extends Refused {}
 /** A read got no answer in time. */
 export class Unavailable extends Error {}
 
-// Replies come in order, so a command whose group waits holds up all behind it. A group is a range of slots,
-// so each of 64 ranges has a connection. One for each command would not survive a burst (journal 141).
+// Replies come in order, so a command whose group waits holds up all behind it. A connection therefore serves one
+// group, within one of 64 ranges of slots. One for each command would not survive a burst (journal 141).
 const SLOTS = 16384, RANGES = 64;
 
 export class Connections {
-  /** @type {Redis[]} those of the ranges, and then those of CHANGES, which blocks */
+  /** @type {Redis[]} those of the slots, and then those of CHANGES, which blocks */
   #connections = [];
+  /** @type {Promise<number> | undefined} */
+  #groups;
   /** @type {Set<number>} */
   #blocked = new Set();
   #closed = false;
@@ -30,6 +33,7 @@ export class Connections {
     this.#timeoutMs = timeoutMs;
     this.#connect = () => new Redis(url, {
       ...options, commandTimeout: timeoutMs, maxRetriesPerRequest: 0, retryStrategy: null, enableReadyCheck: false,
+      stringNumbers: false, keyPrefix: "", // "0" would win, and only reads would get the prefix
     }).on("error", () => {}); // the command gets the error too
   }
 
@@ -44,18 +48,22 @@ export class Connections {
    */
   async ask(name, ...args) {
     const deadline = performance.now() + this.#timeoutMs;
+    const writes = name === "REQ" || name === "CANCEL", passing = writes ? /^(NOTREADY|REFUSED)/ : /^(NOTREADY|REFUSED|OOM)/;
+    const words = args.map(encode).filter((word) => word !== null && word !== undefined);
+    if (words.length < args.length) throw new Refused("an argument is missing, or has half of a surrogate pair");
     for (let first = true; ; first = false) {
       if (this.#closed) throw new (first ? Refused : Unavailable)("the client is closed");
       let problem;
       try {
-        const reply = await this.#send(name, args);
-        if (!["REQ", "CANCEL"].includes(name) || settles(reply)) return reply;
+        const place = name === "CHANGES" ? this.#block() : await this.#placeOf(keyOf([name, ...args]));
+        const reply = await this.#send(place, name, words);
+        if (!writes || settles(reply)) return reply;
         problem = String(reply.at(-1));
       } catch (e) {
         const error = /** @type {Error} */ (e), replied = error.name === "ReplyError";
         problem = replied ? error.message : `no answer from the proxy: ${error.message}`;
         if (problem.startsWith("TRIMMED")) throw new Trimmed(problem);
-        if (replied && !/^(NOTREADY|REFUSED)/.test(problem)) {
+        if (replied && !passing.test(problem)) {
           // An error speaks only for its own attempt, and EXPIRED not even for that.
           const certain = first && !problem.startsWith("EXPIRED");
           throw new (certain ? Refused : Unavailable)(problem);
@@ -66,13 +74,23 @@ export class Connections {
     }
   }
 
-  /** @param {string} name @param {(string | number)[]} args @returns {Promise<any>} */
-  async #send(name, args) {
-    const place = name === "CHANGES" ? this.#block() : Math.floor(slotOf(keyOf([name, ...args])) * RANGES / SLOTS);
+  /** @param {string} key */
+  async #placeOf(key) {
+    this.#groups ??= this.#send(0, "TOPOLOGY", []).then((text) => JSON.parse(text).groups.length).catch((e) => {
+      this.#groups = undefined;
+      throw e;
+    });
+    const share = slotOfKey(key) / SLOTS;
+    return Math.floor(share * RANGES) + Math.floor(share * await this.#groups); // the sum changes wherever either does
+  }
+
+  /** @param {number} place @param {string} name @param {(string | number | Buffer)[]} words @returns {Promise<any>} */
+  async #send(place, name, words) {
+    if (this.#closed) throw new Error("the client is closed");
     if (this.#connections[place]?.status === "end") delete this.#connections[place];
     const connection = this.#connections[place] ??= this.#connect();
     try {
-      return await connection.call(name, args);
+      return decode(await connection.callBuffer(name, words));
     } catch (e) {
       const broken = /** @type {Error} */ (e).name !== "ReplyError";
       if (broken && this.#connections[place] === connection) {
@@ -87,11 +105,17 @@ export class Connections {
 
   /** Takes the place of a connection that no other command uses. */
   #block() {
-    let place = RANGES;
+    let place = RANGES + SLOTS;
     while (this.#blocked.has(place)) place++;
     this.#blocked.add(place);
     return place;
   }
+}
+
+/** @param {string} key @returns {number} */
+export function slotOfKey(key) {
+  const bytes = encode(key);
+  return slotOf(Buffer.isBuffer(bytes) ? bytes : Buffer.from(String(bytes)));
 }
 
 /**
@@ -100,8 +124,8 @@ export class Connections {
  */
 function keyOf(words) {
   const name = String(words[0]).toUpperCase();
-  if (name === "REQ") return keyOf(words.slice(2));
-  if (name.startsWith("EVAL") || name === "SCANV" || words[1] === "THEN") return String(words[3]);
+  if (name === "REQ" || name === "SINCE") return keyOf(words.slice(2));
+  if (name.startsWith("EVAL") || name === "SCANV" || name === "TXN" && /^then$/i.test(String(words[1]))) return String(words[3]);
   return String(words[name === "TXN" || name === "MSETEX" ? 2 : 1]);
 }
 

@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -29,8 +31,12 @@ final class Connection {
         var out = new ByteArrayOutputStream();
         out.write(("*" + command.size() + "\r\n").getBytes(UTF_8));
         for (Object word : command) {
-            out.write(("$" + word.toString().getBytes(UTF_8).length + "\r\n" + word + "\r\n").getBytes(UTF_8));
+            byte[] bytes = encode(word.toString());
+            out.write(("$" + bytes.length + "\r\n").getBytes(UTF_8));
+            out.write(bytes);
+            out.write("\r\n".getBytes(UTF_8));
         }
+        boolean answered = false;
         try {
             if (socket == null || socket.isClosed()) {
                 socket = new Socket();
@@ -39,11 +45,29 @@ final class Connection {
                 in = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
             }
             out.writeTo(socket.getOutputStream());
-            return read();
-        } catch (IOException e) {
-            socket.close();
-            throw e;
+            Object reply = read();
+            answered = true;
+            return reply;
+        } finally {
+            if (!answered) socket.close(); // or the next call would read this one's reply
         }
+    }
+
+    /** Keys are any bytes. One that is not part of valid UTF-8 becomes a lone surrogate, so that the key can be sent again. */
+    private static String decode(ByteBuffer bytes) {
+        var text = CharBuffer.allocate(bytes.remaining());
+        for (var decoder = UTF_8.newDecoder(); decoder.decode(bytes, text, true).isError(); ) text.put((char) (0xdc00 | bytes.get() & 0xff));
+        return text.flip().toString();
+    }
+
+    private static byte[] encode(String word) {
+        var bytes = new ByteArrayOutputStream();
+        word.codePoints().forEach(c -> {
+            if (c >= 0xdc80 && c <= 0xdcff) bytes.write(c);
+            else if (Character.getType(c) == Character.SURROGATE) throw new IllegalArgumentException("half of a surrogate pair");
+            else bytes.writeBytes(Character.toString(c).getBytes(UTF_8));
+        });
+        return bytes.toByteArray();
     }
 
     private Object read() throws IOException {
@@ -59,7 +83,7 @@ final class Connection {
         if (kind == '$') {
             byte[] bytes = new byte[(int) n + 2];
             in.readFully(bytes);
-            return new String(bytes, 0, (int) n, UTF_8);
+            return decode(ByteBuffer.wrap(bytes, 0, (int) n));
         }
         var elements = new ArrayList<Object>();
         while (elements.size() < n) elements.add(read());

@@ -64,13 +64,15 @@ final class Verdict {
     }
 
     Outcome hold(String id, List<String> seats, String token, long ttlMs) {
+        if (seats.size() == 1) return write(id, List.of("SET", seats.get(0), token, "NX", "PX", ttlMs));
         var command = new ArrayList<Object>(List.of("MSETEX", seats.size()));
         for (String seat : seats) Collections.addAll(command, seat, token);
         return write(id, join(command, List.of("NX", "PX", ttlMs)));
     }
 
     Outcome extend(String id, String seat, String token, long ttlMs) {
-        return write(id, List.of("SET", seat, token, "IFEQ", token, "PX", ttlMs));
+        if (ttlMs <= 0) throw new IllegalArgumentException("a time to live must be above 0"); // PEXPIRE would free the seat
+        return write(id, List.of("TXN", "IF", seat, "EQ", token, "THEN", "PEXPIRE", seat, ttlMs));
     }
 
     Outcome confirm(String id, String seat, String token, String sold) {
@@ -139,7 +141,7 @@ final class Verdict {
                 reply = proxy.send(command);
                 if (!(reply instanceof Connection.ErrorReply error)) {
                     if (!wantsVerdict || settles((List<?>) reply)) return reply;
-                } else if (!isError(reply, "NOTREADY", "REFUSED")) {
+                } else if (!isError(reply, "NOTREADY", "REFUSED") && (wantsVerdict || !isError(reply, "OOM"))) {
                     // An error speaks only for its own attempt, and EXPIRED not even for that.
                     if (first && !isError(reply, "EXPIRED", "TRIMMED")) throw new IllegalArgumentException(error.text());
                     throw new Unavailable(error.text());
@@ -163,8 +165,13 @@ final class Verdict {
 
     private String runCart(Object step) {
         while (step instanceof List<?> words) {
-            if (!(write(newId(), join(List.of("EVAL", cartScript, 1), words)) instanceof Committed done)) return "pending";
-            step = done.result();
+            try {
+                if (!(write(newId(), join(List.of("EVAL", cartScript, 1), words)) instanceof Committed done)) return "pending";
+                step = done.result();
+            } catch (IllegalArgumentException e) {
+                if (List.of("open", "resume").contains(words.get(1))) throw e;
+                return "pending"; // the steps before this one have taken effect
+            }
         }
         if (isError(step, "BADCART")) throw new IllegalArgumentException(step.toString());
         return step instanceof String state ? state : "pending";

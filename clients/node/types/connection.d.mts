@@ -1,3 +1,5 @@
+/** @param {string} key @returns {number} */
+export function slotOfKey(key: string): number;
 /** The command is wrong or not allowed. This call changed nothing. */
 export class Refused extends Error {
 }

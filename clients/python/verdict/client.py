@@ -16,7 +16,7 @@ Seats = str | Sequence[str]
 
 
 def _each(seats: Seats) -> Sequence[str]:
-    return [seats] if isinstance(seats, str) else seats
+    return [seats] if isinstance(seats, (str, bytes)) else list(seats)
 
 
 class Verdict:
@@ -31,6 +31,7 @@ class Verdict:
         self._block_ms = max(1, min(1000, int(timeout * 500)))
 
     def close(self) -> None:
+        """Closes the idle connections. Calls go on to their outcomes, and then close theirs."""
         self._proxy.close()
 
     def write(self, *command: Word, id: str | None = None) -> Outcome:
@@ -54,21 +55,31 @@ class Verdict:
         """Returns the time that a key has left: -1 if it does not expire, and -2 if it is absent."""
         return self._proxy.ask("PTTL", key)
 
+    # The calls on seats send the commands that docs/gateways.md names, so that any language can resume an ID.
+
     def hold(self, seats: Seats, token: str, ttl_ms: int, *, id: str | None = None) -> Outcome:
         """Takes seats of one tag, if all are free."""
-        pairs = [word for seat in _each(seats) for word in (seat, token)]
+        if len(seats := _each(seats)) == 1:
+            return self.write("SET", *seats, token, "NX", "PX", ttl_ms, id=id)
+        pairs = [word for seat in seats for word in (seat, token)]
         return self.write("MSETEX", len(pairs) // 2, *pairs, "NX", "PX", ttl_ms, id=id)
 
     def extend(self, seats: Seats, token: str, ttl_ms: int, *, id: str | None = None) -> Outcome:
         """Gives seats of one tag a new time to live, if `token` holds them all."""
-        return self._if_held(seats, token, id, "SET", token, "PX", ttl_ms)
+        if ttl_ms <= 0:  # PEXPIRE would free them
+            raise Refused("a time to live must be above 0")
+        return self._if_held(seats, token, id, "PEXPIRE", ttl_ms)
 
     def confirm(self, seats: Seats, token: str, sold: str, *, id: str | None = None) -> Outcome:
         """Gives seats of one tag the value `sold` for good, if `token` holds them all."""
+        if len(seats := _each(seats)) == 1:
+            return self.write("SET", *seats, sold, "IFEQ", token, id=id)
         return self._if_held(seats, token, id, "SET", sold)
 
     def release(self, seats: Seats, token: str, *, id: str | None = None) -> Outcome:
         """Frees seats of one tag, if `token` holds them all."""
+        if len(seats := _each(seats)) == 1:
+            return self.write("DELIFEQ", *seats, token, id=id)
         return self._if_held(seats, token, id, "DEL")
 
     def _if_held(self, seats: Seats, token: str, id: str | None, verb: str, *args: Word) -> Outcome:
@@ -154,7 +165,12 @@ class Verdict:
 
     def _run_cart(self, step: Any) -> CartState:
         while isinstance(step, list):
-            outcome = self.write("EVAL", _CART_SCRIPT, 1, *step)
+            try:
+                outcome = self.write("EVAL", _CART_SCRIPT, 1, *step)
+            except Refused:
+                if step[1] in ("open", "resume"):
+                    raise
+                return "pending"  # the steps before this one have taken effect
             if not isinstance(outcome, Committed):
                 return "pending"
             if outcome.error and outcome.error.startswith("BADCART"):

@@ -1,11 +1,14 @@
 """Connections to the proxy. The proxy sees a command through nodes' failures, and this through the proxy's own."""
 
+import os
 import random
 import time
+from contextlib import suppress
 from typing import Any
 
 import redis
 from redis.backoff import NoBackoff
+from redis.connection import DefaultParser
 from redis.retry import Retry
 
 from .model import Committed, NotApplied, Outcome, Position, Refused, Trimmed, Unavailable, Unknown
@@ -13,29 +16,79 @@ from .model import Committed, NotApplied, Outcome, Position, Refused, Trimmed, U
 Word = str | bytes | int
 
 
+class _Parser(DefaultParser):  # type: ignore[valid-type,misc]
+    """Leaves an error as it is. redis-py would cut off its code, and raise some errors even from inside a verdict."""
+
+    @classmethod
+    def parse_error(cls, response: str) -> redis.ResponseError:
+        return redis.ResponseError(response)
+
+
 class Connections:
+    """A connection belongs to one call, and becomes idle only once that has read its whole reply.
+
+    redis-py's pool takes one back after any exception, such as a signal handler's, and the next call would read that reply.
+    """
+
     def __init__(self, url: str, timeout: float, options: dict[str, Any]) -> None:
         self._timeout = timeout
-        options = dict(options, socket_timeout=timeout, retry=Retry(NoBackoff(), 0), encoding_errors="surrogateescape")
-        self._redis = redis.Redis.from_url(url, decode_responses=True, **options)
+        options = dict(options, socket_timeout=timeout, retry=Retry(NoBackoff(), 0), encoding_errors="surrogateescape", parser_class=_Parser)
+        self._settings = redis.ConnectionPool.from_url(url, decode_responses=True, **options)
+        self._idle: list[redis.Connection] = []  # append and pop are atomic
+        self._closed = False
 
     def close(self) -> None:
-        self._redis.connection_pool.disconnect()
+        self._closed = True
+        while connection := self._take_idle():
+            connection.disconnect()
+
+    def _take_idle(self) -> redis.Connection | None:
+        try:
+            return self._idle.pop()
+        except IndexError:
+            return None
+
+    def _take(self) -> redis.Connection:
+        while connection := self._take_idle():
+            with suppress(redis.ConnectionError):  # the proxy has closed it
+                if connection.pid == os.getpid() and not connection.can_read():
+                    return connection
+            connection.disconnect()
+        return self._settings.connection_class(**self._settings.connection_kwargs)
+
+    def _send(self, command: tuple[Word, ...]) -> Any:
+        connection = self._take()
+        try:
+            connection.send_command(*command)
+            reply = connection.read_response()
+        except redis.ResponseError as e:
+            reply = e
+        except BaseException:
+            connection.disconnect()
+            raise
+        self._idle.append(connection)
+        if self._closed:
+            self.close()
+        if isinstance(reply, redis.ResponseError):
+            raise reply
+        return reply
 
     def ask(self, *command: Word) -> Any:
         """Sends a command that is safe to repeat, until it is answered or the time is up."""
         deadline, first = time.monotonic() + self._timeout, True
+        writes = command[0] in ("REQ", "CANCEL")
+        passing = ("NOTREADY", "REFUSED") if writes else ("NOTREADY", "REFUSED", "OOM")
         while True:
             try:
-                reply = self._redis.execute_command(*command)
-                if command[0] not in ("REQ", "CANCEL") or _settles(reply):
+                reply = self._send(command)
+                if not writes or _settles(reply):
                     return reply
                 problem = str(reply[-1])
-            except (redis.ResponseError, redis.AuthenticationError) as e:
+            except (redis.ResponseError, redis.AuthenticationError, redis.DataError, UnicodeEncodeError) as e:
                 problem = str(e)
                 if problem.startswith("TRIMMED"):
                     raise Trimmed(problem) from None
-                if not problem.startswith(("NOTREADY", "REFUSED")):
+                if not problem.startswith(passing):
                     # An error speaks only for its own attempt, and EXPIRED not even for that.
                     certain = first and not problem.startswith("EXPIRED")
                     raise (Refused if certain else Unavailable)(problem) from None

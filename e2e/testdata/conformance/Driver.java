@@ -41,6 +41,9 @@ final class Driver {
             case "cancel": return v.cancel(w[2], id);
             case "pool": return "%s %s %s".formatted(((List<?>) v.ask(List.of("POOL", w[1]))).toArray());
             case "cart": return cart(v, w);
+            case "fail":
+                var failed = (Verdict.Committed) v.write(Verdict.newId(), List.of("EVAL", "return {err=ARGV[1] .. ' to row B'}", 1, w[1], w[2]));
+                return ((Connection.ErrorReply) failed.result()).text();
             case "finish":
                 v.finishCarts();
                 return "ok";

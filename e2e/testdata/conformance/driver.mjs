@@ -29,6 +29,7 @@ const calls = {
     const units = items.map((item) => item.split("=")).filter(([, n]) => n).map(([pool, n]) => [pool, +n]);
     return v.confirmCart(name, items.filter((item) => !item.includes("=")), Object.fromEntries(units));
   },
+  fail: (key, code) => v.write(["EVAL", "return {err=ARGV[1] .. ' to row B'}", 1, key, code]).then((o) => o.error),
   finish: () => v.finishCarts().then(() => "ok"),
   follow: (prefix) => follow(prefix) && "ok",
   map: () => shown,

@@ -50,6 +50,8 @@ def call(words):
             return "{0.limit} {0.sold} {0.held}".format(v.pool(pool))
         case ["cart", *rest]:
             return cart(*rest)
+        case ["fail", key, code]:
+            return v.write("EVAL", "return {err=ARGV[1] .. ' to row B'}", 1, key, code).error
         case ["finish"]:
             v.finish_carts()
         case ["follow", prefix]:

@@ -1,0 +1,96 @@
+package e2e
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallyhoe/verdict/client"
+	"github.com/tallyhoe/verdict/internal/lab/local"
+)
+
+// Gateways in different languages share IDs and carts, so each must understand what another has left.
+func TestClientsOfAllLanguagesWorkTogether(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, local.Config{Nodes: 1, Groups: 4})
+	site := &proxySite{Cluster: c, proxy: startSidecar(t, c)}
+	s := conformance{site, startDrivers(t, site, testTimeout), dialClient(t, c, client.Options{})}
+	t.Run("an ID that another began", s.resumedIDs)
+	t.Run("a cart whose keys are not text", s.binaryCarts)
+	t.Run("a cart of which one show was deleted", s.deletedShow)
+	t.Run("errors that a script words", s.scriptErrors)
+}
+
+func (s conformance) resumedIDs(t *testing.T) {
+	for first, begin := range s.drivers {
+		for _, call := range []string{
+			"hold ID ann 600000 {@}:1", "hold ID ann 600000 {@}:2 {@}:3", "extend ID ann 700000 {@}:1", "confirm ID ann sold {@}:1", "release ID ann {@}:2",
+			"limit ID {@}:p 5", "reserve ID {@}:p ann 1 600000 5", "claim ID {@}:p ann", "refund ID {@}:p 1", "reserve ID {@}:p bob 1 600000 5", "unreserve ID {@}:p bob",
+		} {
+			call = strings.NewReplacer("ID", begin("id"), "@", first).Replace(call)
+			same(t, begin(call), "won 1")
+			for second, resume := range s.drivers {
+				expectStory(t, second, resume, call+" -> won 1")
+			}
+		}
+	}
+}
+
+func (s conformance) binaryCarts(t *testing.T) {
+	var everyByte []byte
+	for b := range 256 {
+		everyByte = append(everyByte, byte(b))
+	}
+	for name, d := range s.drivers {
+		cart := name + "-bytes"
+		step := []string{"{carts:3}", "open", cart}
+		// Latin-1; valid beside invalid; a surrogate, an overlong form and one beyond Unicode; valid, with a pair that ends like an escape.
+		for _, tag := range []string{"Balc\xf3n", "ó\xf3\U00010080\xc3", "\xed\xb2\x80\xc0\x80\xf4\x90\x80\x80", "\ufeff\ufffd\U00010080"} {
+			seat := "{" + tag + "}" + string(everyByte) + name
+			same(t, s.witness.Hold(bounded(t), seat, cart, time.Hour).Won(), true)
+			step = append(step, seat, "seat")
+		}
+		s.takeSteps(t, step, 1)
+		same(t, d("finish"), "ok")
+		for i := 3; i < len(step); i += 2 {
+			if got := s.valueOf(t, step[i]); got != "sold:"+cart {
+				t.Errorf("%s left %.12q as %q", name, step[i], got)
+			}
+		}
+	}
+}
+
+func (s conformance) deletedShow(t *testing.T) {
+	for language, d := range s.drivers {
+		for _, show := range []string{"earlier", "later"} { // than the one that stays, in the cart's order
+			name := language + "-" + show
+			expectStory(t, name, d, fmt.Sprintf(`hold - @ 600000 {@:%s}:1 -> won 1
+				reserve - {@:floor} @ 2 600000 2 -> won 1
+				cart @ {@:%[1]s}:1 {@:floor}=2 -> sold`, show))
+			for i := range 16 {
+				s.witness.Del(bounded(t), fmt.Sprintf("{carts:%d}:order:%s", i, name))
+			}
+			for page, err := range s.witness.List(bounded(t), client.Tag(name+":"+show)) {
+				must(t, err)
+				for _, key := range page.Changes {
+					same(t, s.witness.Del(bounded(t), key.Key).Won(), true)
+				}
+			}
+			again := "cart @ {@:" + show + "}:1 {@:floor}=2 -> sold\npool {@:floor} -> 2 2 0\n"
+			expectStory(t, name, d, again+again)
+		}
+	}
+}
+
+func (s conformance) scriptErrors(t *testing.T) {
+	for name, d := range s.drivers {
+		for code := range strings.FieldsSeq("NOAUTH LOADING MOVED ASK OOM NOTREADY COMMITTED") {
+			expectStory(t, name, d, fmt.Sprintf("fail {@} %s -> ERR script: %[1]s to row B", code))
+			if t.Failed() {
+				return // some of the others would take a timeout each
+			}
+		}
+		expectStory(t, name, d, "fail {@} SOLDOUT -> SOLDOUT to row B")
+	}
+}

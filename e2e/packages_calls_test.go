@@ -1,0 +1,160 @@
+package e2e
+
+import (
+	"bufio"
+	"fmt"
+	"net"
+	"testing"
+
+	"github.com/tallyhoe/verdict/internal/lab/local"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+)
+
+func runPython(t *testing.T, program string, args ...string) string {
+	argv := inPython(t, tempFile(t, "program.py", "import sys, verdict\nargs = sys.argv[1:]"+program))
+	return output(t, "", argv[0], append(argv[1:], args...)...)
+}
+
+// A signal's handler may raise anywhere. A tracer does so at each call in turn.
+func TestAnInterruptedPythonCallLeavesNoReplyForTheNext(t *testing.T) {
+	t.Parallel()
+	proxy := startSidecar(t, startCluster(t, local.Config{Nodes: 1, Groups: 1}))
+	same(t, runPython(t, `
+import itertools
+v = verdict.Verdict(args[0], timeout=60)
+sys.unraisablehook = lambda _: None  # it may raise in a finalizer
+v.write("MSET", "{s}a", "ann", "{s}b", "bob")
+def trace(frame, event, arg):
+    global left
+    if event == "call" and (left := left - 1) == 0:
+        raise KeyboardInterrupt
+for at in itertools.count(1):
+    left = at
+    try:
+        sys.settrace(trace)
+        v.get("{s}a")
+    except KeyboardInterrupt:
+        pass
+    sys.settrace(None)
+    assert v.get("{s}b") == ["bob"], at
+    if left > 0:
+        break
+print(at > 10)
+`, proxy.url()), "True\n")
+}
+
+func TestWritesInFlightAtCloseHaveOutcomes(t *testing.T) {
+	t.Parallel()
+	proxy := startSidecar(t, startCluster(t, local.Config{Nodes: 1, Groups: 1}))
+	expectOfPackages(t, `
+import itertools
+v = verdict.Verdict(args[0], timeout=60)
+def trace(frame, event, arg):  # as another thread would, at each point from the sending on
+    global left, sending
+    sending = sending or frame.f_code.co_name == "send_command"
+    if sending and frame.f_code.co_name != "owns_connection" and (left := left - 1) == 0:
+        v.close()
+for at in itertools.count(1):
+    left, sending = at, False
+    sys.settrace(trace)
+    outcome = v.write("INCR", "python")
+    sys.settrace(None)
+    assert outcome.result == at, outcome
+    if left > 0:
+        break
+print(at > 10)
+`, `
+const all = [];
+for (let turns = 0; turns < 20; turns++) {
+  const v = new verdict.Verdict(args[0], { timeoutMs: 60_000 });
+  if (turns % 2) await v.get("node");
+  all.push(v.write(["INCR", "node"]).then((o) => o.status), v.confirmCart("cart" + turns, ["{a}", "{b}"]));
+  for (let i = 0; i < turns >> 1; i++) await new Promise((wake) => setTimeout(wake, 1));
+  v.close();
+}
+console.log((await Promise.all(all)).every((end) => ["committed", "unknown", "void", "pending"].includes(end)));
+`, "true\n", proxy.url())
+}
+
+func TestOptionsOfIoredisDoNotChangeAVerdict(t *testing.T) {
+	t.Parallel()
+	argv := inNode(t, tempFile(t, "options.mjs", `
+import { Verdict } from "verdict-client";
+const v = new Verdict(process.argv[2], { timeoutMs: 60_000, redis: { stringNumbers: true, keyPrefix: "app:" } });
+for (const token of ["ann", "bob"]) console.log((await v.hold(["{s}1", "{s}2"], token, 600_000)).won);
+console.log(...(await v.get("{s}1", "other", "{s}2")));
+v.close();
+`))
+	proxy := startSidecar(t, startCluster(t, local.Config{Nodes: 1, Groups: 1}))
+	same(t, output(t, "", argv[0], argv[1], proxy.url()), "true\nfalse\nann null ann\n")
+}
+
+// fakeProxy has three groups. It answers each connection's commands in order, with what reply returns.
+func fakeProxy(t *testing.T, reply func(words []any) string) (url string) {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	t.Cleanup(func() { l.Close() })
+	serve := func(nc net.Conn) {
+		defer nc.Close()
+		for c := (&conn{Conn: nc, in: bufio.NewReader(nc)}); ; {
+			command, err := c.receive()
+			if err != nil {
+				return
+			}
+			switch words := command.([]any); words[0] {
+			case "TOPOLOGY":
+				fmt.Fprint(nc, "$21\r\n{\"groups\":[{},{},{}]}\r\n")
+			case "hello", "HELLO", "client", "CLIENT":
+				fmt.Fprint(nc, "+OK\r\n")
+			default:
+				fmt.Fprint(nc, reply(words))
+			}
+		}
+	}
+	go func() {
+		for nc, err := l.Accept(); err == nil; nc, err = l.Accept() {
+			go serve(nc)
+		}
+	}()
+	return "redis://" + l.Addr().String()
+}
+
+func TestInNodeAGroupThatIsDownDelaysNoOther(t *testing.T) {
+	t.Parallel()
+	keyIn := func(slot int) (key string) {
+		for i := 0; key == "" || cluster.Slot([]byte(key)) != slot; i++ {
+			key = fmt.Sprint("seat", i)
+		}
+		return key
+	}
+	_, last := cluster.SlotRange(0, 3)
+	healthy, down := keyIn(last), keyIn(last+1)
+	url := fakeProxy(t, func(words []any) string {
+		if words[len(words)-1] == down {
+			<-t.Context().Done()
+		}
+		return "*1\r\n$3\r\nann\r\n"
+	})
+	argv := inNode(t, tempFile(t, "down.mjs", `
+import { Verdict } from "verdict-client";
+const [url, healthy, down] = process.argv.slice(2), v = new Verdict(url, { timeoutMs: 30_000 });
+console.log(...(await Promise.race([v.get(healthy, down), v.get(healthy)])));
+process.exit();
+`))
+	same(t, output(t, "", argv[0], argv[1], url, healthy, down), "ann\n")
+}
+
+func TestThePackagesReadAgainWhenANodeLacksRoomForTheReply(t *testing.T) {
+	t.Parallel()
+	replies := make(chan string, 4)
+	for range 2 {
+		replies <- "-OOM this node has no room now for so large a reply\r\n"
+		replies <- "*1\r\n$3\r\nann\r\n"
+	}
+	expectOfPackages(t, `
+print(*verdict.Verdict(args[0], timeout=60).get("seat"))
+`, `
+const v = new verdict.Verdict(args[0], { timeoutMs: 60_000 });
+console.log(...(await v.get("seat").finally(() => v.close())));
+`, "ann\n", fakeProxy(t, func([]any) string { return <-replies }))
+}
