@@ -28,24 +28,58 @@ def start_beside_mark(s: Any, c: Any) -> None:
 
 @action
 def knock(s: Any) -> None:
-    """Gate.raiseFence, and Replica.recount."""
-    s.barrier = s.now
+    """Gate.Fences, and Ballot.Fences."""
+    s.barrier, s.leaders_fence = s.now, s.now
+    s.backs.assign_where(lambda p: True, False)
 
 
 @action
-def back(s: Any, p: Any, index: Any) -> None:
-    """Replica.hearFence and Replica.receiveRecount, before the reply. Replica.acksUnknownFence drops any other."""
-    s.require(index < s.now)
-    s.backed[p] = larger(s.backed[p], index)
+def back(s: Any, p: Any) -> None:
+    """Replica.hearFences and Replica.receiveRecount, before the reply. Replica.acksUnknownFence drops any other.
+
+    A peer that has since elected another leader no longer answers this one.
+    """
+    s.require(s.barrier > 0, s.voted_at[p] < s.barrier)
+    s.backs[p] = True
     if s.has_rule("a backer knows the fence"):
-        s.fence[p] = larger(s.fence[p], index)
+        s.fence[p] = larger(s.fence[p], s.barrier)
 
 
 @action
 def count_without_proof(s: Any) -> None:
     """Gate.safe. A trusted majority, and one voter more than a majority, each have a majority besides the mover."""
-    s.require(s.barrier > 0, at_least(MAJORITY, [s.backed[p] >= s.barrier for p in PEERS]))
+    s.require(s.barrier > 0, at_least(MAJORITY, [s.backs[p] for p in PEERS]))
     s.counted_chain, s.counted_at = s.chain, s.barrier
+    for p in PEERS:
+        s.backed_counted[p] = s.backs[p]
+
+
+def vote(s: Any, p: Any, q: Any) -> None:
+    """The smallest quorum has the mover, and two peers."""
+    s.require(Or([And(p == x, q == y) for x in PEERS for y in PEERS if x != y]))
+    s.voted_at[p], s.voted_at[q] = s.now, s.now
+
+
+@action
+def elect_knowing_the_fences(s: Any, p: Any, q: Any) -> None:
+    """Count.knowsFences. Each vote carries its voter's fences."""
+    vote(s, p, q)
+    if s.has_rule("a leader that may have forgotten raises a fence for all"):
+        s.require(s.has_rejoined[p], s.has_rejoined[q])
+    s.leaders_fence = larger(s.fence[p], s.fence[q])
+
+
+@action
+def elect_and_fence_all(s: Any, p: Any, q: Any) -> None:
+    """Ballot.fencesAll."""
+    vote(s, p, q)
+    s.leaders_fence = s.now
+
+
+@action
+def raise_fence(s: Any, p: Any, index: Any) -> None:
+    """Replica.foldFences, a full list in Proof.Raise, hearsay, or the start of another replica below level 10."""
+    s.fence[p] = larger(s.fence[p], index)
 
 
 @action
@@ -78,7 +112,7 @@ def lose_mark(s: Any, p: Any) -> None:
 
 @action
 def rejoin_peer(s: Any, p: Any) -> None:
-    """Replica.trust, for a start without a proof. It has acknowledged its own barrier."""
+    """Replica.trust, for a start without a proof. It has acknowledged its own barrier, which came with all its leader's fences."""
     s.has_rejoined[p] = True
-    if s.has_rule("every start without a proof raises the fence"):
-        s.fence[p] = s.now
+    if s.has_rule("a start without a proof learns its leader's fences"):
+        s.fence[p] = larger(s.fence[p], s.leaders_fence)

@@ -18,7 +18,7 @@ def served_elsewhere(without: str | None) -> runs.Run:
     g.start_without_proof()
     g.knock()
     for peer in range(3):
-        g.back(peer, g.s.barrier)
+        g.back(peer)
     g.count_without_proof()
     return g
 
@@ -48,10 +48,19 @@ def backer_reboots_and_is_vouched_for(without: str | None) -> Broken:
     return original_returns(g)
 
 
-@examples.counterexample("every start without a proof raises the fence")
+@examples.counterexample("a start without a proof learns its leader's fences")
 def backer_reboots_and_rejoins(without: str | None) -> Broken:
     g = served_elsewhere(without)
     g.lose_mark(0)
+    g.rejoin_peer(0)
+    return original_returns(g)
+
+
+@examples.counterexample("a leader that may have forgotten raises a fence for all")
+def backer_reboots_and_elects_its_leader(without: str | None) -> Broken:
+    g = served_elsewhere(without)
+    g.lose_mark(0)
+    g.elect_knowing_the_fences(0, 3)
     g.rejoin_peer(0)
     return original_returns(g)
 
@@ -60,7 +69,10 @@ def backer_reboots_and_rejoins(without: str | None) -> Broken:
 def tour(without: str | None) -> runs.Run:
     g = served_elsewhere(without)
     g.lose_mark(0)
+    g.elect_knowing_the_fences(1, 3)
+    g.elect_and_fence_all(0, 3)
     g.rejoin_peer(0)
+    g.raise_fence(3, 2)
     g.renew_proof(g.s.fence[0])
     g.restart_peer(1)
     g.start_beside_mark(g.s.chain)

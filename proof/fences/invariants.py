@@ -1,4 +1,4 @@
-"""What holds in every state. p is any peer, and c any chain."""
+"""What holds in every state. p is a peer, and c any chain."""
 
 from typing import Any
 
@@ -24,14 +24,25 @@ def fence_follows_the_proofs_of_other_chains(s: Any, c: Any) -> Any:
     )
 
 
+def is_remembered(s: Any, fence: Any, backers: Any) -> Any:
+    """By the latest leader, and by each of its backers that has rejoined."""
+    return And(s.leaders_fence >= fence, *[Implies(And(backers[p], s.has_rejoined[p]), s.fence[p] >= fence) for p in PEERS])
+
+
 @invariant
 def counted_fence_has_a_majority(s: Any) -> Any:
-    return at_least(MAJORITY, [s.backed[p] >= s.counted_at for p in PEERS])
+    return at_least(MAJORITY, [s.backed_counted[p] for p in PEERS])
 
 
 @invariant
-def rejoined_peer_knows_what_it_backed(s: Any, p: Any) -> Any:
-    return And(s.backed[p] < s.now, Implies(s.has_rejoined[p], s.fence[p] >= s.backed[p]))
+def counted_fence_is_remembered(s: Any) -> Any:
+    return is_remembered(s, s.counted_at, s.backed_counted)
+
+
+@invariant
+def fence_that_may_yet_count_is_remembered(s: Any) -> Any:
+    may_count = at_least(MAJORITY, [Or(s.backs[p], s.voted_at[p] < s.barrier) for p in PEERS])
+    return Implies(And(s.barrier > 0, may_count), is_remembered(s, s.barrier, s.backs))
 
 
 # The promise.

@@ -67,27 +67,42 @@ func (b *Ballot) CountAsBlank(voter cluster.ReplicaID) {
 	}
 }
 
-// Disprove strikes the proofs of the votes so far, which were judged by an earlier fence.
-func (b *Ballot) Disprove() {
+// Disprove strikes the proofs that fall short of fences.
+func (b *Ballot) Disprove(fences message.Fences) {
 	for _, id := range b.voters() {
 		v := b.votes[id]
-		v.doubt.Proved = false
+		v.doubt.Disprove(fences.Of(id))
 		b.votes[id] = v
 	}
 }
 
-// HasUnproved reports whether a start without a [Proof] has voted.
-func (b *Ballot) HasUnproved() bool {
-	return slices.ContainsFunc(b.voters(), func(id cluster.ReplicaID) bool { return b.votes[id].counted().Unproved() })
+// Fences returns the fences that the voters must know before they witness the term's first entry.
+func (b *Ballot) Fences(members cluster.Members, level cluster.Level) (f message.Fences) {
+	at := message.EntryID{Term: b.term}
+	if b.fencesAll(members, level) {
+		return message.Fences{All: at}
+	}
+	for _, id := range b.unproved() {
+		f.Own = append(f.Own, message.OwnFence{Replica: id, At: at})
+	}
+	return f
+}
+
+// fencesAll reports whether a voter may have forgotten fences that the winner cannot tell it.
+func (b *Ballot) fencesAll(members cluster.Members, level cluster.Level) bool {
+	return len(b.unproved()) > 0 && (level < cluster.OwnFenceLevel || !Tally(members, b.cast(0)).knowsFences())
+}
+
+// unproved returns the voters that have started without a [Proof].
+func (b *Ballot) unproved() []cluster.ReplicaID {
+	return slices.DeleteFunc(b.voters(), func(id cluster.ReplicaID) bool { return !b.votes[id].counted().Unproved() })
 }
 
 // Recount returns the question for each voter, if nothing else stands in the way of winning term.
 func (b *Ballot) Recount(term uint64, members cluster.Members, wait Wait) (questions []message.Recount) {
 	if term == b.term && !b.warm(members) && b.enough(members, 0, wait) {
 		for _, id := range b.voters() {
-			q := message.Recount{To: id, Term: term, Round: b.round, Doubt: b.votes[id].doubt}
-			q.Doubt.Proved = false
-			questions = append(questions, q)
+			questions = append(questions, message.Recount{To: id, Term: term, Round: b.round, Doubt: b.votes[id].doubt.WithoutProof()})
 		}
 	}
 	return questions

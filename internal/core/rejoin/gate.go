@@ -18,7 +18,7 @@ type Gate struct {
 	w         *world.World
 	rejoiners []*Rejoiner
 	latest    uint64 // of all barriers so far
-	fence     uint64 // of those for starts without a [Proof]
+	fence     uint64 // of those that are fences for all replicas; see [Proof]
 
 	electors []cluster.ReplicaID // those that voted for this leader, and are not known to have started again
 }
@@ -41,7 +41,7 @@ type Rejoiner struct {
 //
 // Those that witnessed the term's first entry in the last recount back that barrier, so
 // nobody waits for one that is lost now. For safety, the first entry is then the barrier.
-func NewGate(w *world.World, b *Ballot, barrier uint64) *Gate {
+func NewGate(w *world.World, b *Ballot, members cluster.Members, barrier uint64) *Gate {
 	g := &Gate{w: w, latest: barrier, electors: b.voters()}
 	for _, id := range b.voters() {
 		v := b.votes[id]
@@ -53,8 +53,8 @@ func NewGate(w *world.World, b *Ballot, barrier uint64) *Gate {
 			s.Witnessed = barrier
 		}
 	}
-	if b.HasUnproved() {
-		g.raiseFence()
+	if b.fencesAll(members, w.Level) {
+		g.fenceAll()
 	}
 	return g
 }
@@ -73,35 +73,50 @@ func (g *Gate) Hear(id cluster.ReplicaID, doubt message.Doubt, next uint64) *Rej
 	}
 	g.electors = slices.DeleteFunc(g.electors, func(elector cluster.ReplicaID) bool { return elector == id })
 	g.latest = max(g.latest+1, next)
-	if doubt.Unproved() {
-		g.raiseFence()
+	if doubt.Unproved() && g.w.Level < cluster.OwnFenceLevel {
+		g.fenceAll()
 	}
 	return g.add(id, doubt)
 }
 
-// raiseFence makes the latest barrier a fence. That ends the proofs of the rejoiners that wait, so it becomes their barrier too.
-func (g *Gate) raiseFence() {
+// fenceAll makes the latest barrier a fence for all. That ends the proofs of the rejoiners that wait, so it becomes their barrier too.
+func (g *Gate) fenceAll() {
 	g.fence = g.latest
 	for _, s := range g.rejoiners {
 		if s.waitsWithProof() {
-			s.Doubt.Proved, s.Barrier = false, g.fence
+			s.Doubt, s.Barrier = s.Doubt.WithoutProof(), g.fence
 		}
 	}
 }
 
 func (s *Rejoiner) waitsWithProof() bool { return s.Doubt.Proved && !s.Admitted }
 
-// Disprove ends the proofs of the rejoiners that wait, since the leader has heard of a later fence.
-func (g *Gate) Disprove(next uint64) {
-	if slices.ContainsFunc(g.rejoiners, (*Rejoiner).waitsWithProof) {
-		g.w.Mark("rejoin.disproved")
-		g.latest = max(g.latest+1, next)
-		g.raiseFence()
+// Disprove ends the proofs that fall short of fences, of the rejoiners that wait. They get a new barrier.
+func (g *Gate) Disprove(fences message.Fences, next uint64) {
+	barrier := max(g.latest+1, next)
+	for _, s := range g.rejoiners {
+		if !s.Admitted && s.Doubt.Disprove(fences.Of(s.Replica)) {
+			g.w.Mark("rejoin.disproved")
+			s.Barrier, g.latest = barrier, barrier
+		}
+	}
+	if g.latest == barrier && g.w.Level < cluster.OwnFenceLevel {
+		g.fenceAll()
 	}
 }
 
-// Fence returns the latest barrier that is a fence, or 0.
-func (g *Gate) Fence() uint64 { return g.fence }
+// Fences returns the barriers that are fences, given the leader's term.
+func (g *Gate) Fences(term uint64) (f message.Fences) {
+	if g.fence != 0 {
+		f.All = message.EntryID{Term: term, Index: g.fence}
+	}
+	for _, s := range g.rejoiners {
+		if s.Doubt.Unproved() && s.Barrier > g.fence {
+			f.Own = append(f.Own, message.OwnFence{Replica: s.Replica, At: message.EntryID{Term: term, Index: s.Barrier}})
+		}
+	}
+	return f
+}
 
 // Proving reports whether a start with a proof has been waiting, for less than limit.
 func (g *Gate) Proving(limit time.Duration) bool {
@@ -109,10 +124,10 @@ func (g *Gate) Proving(limit time.Duration) bool {
 }
 
 // HasFenceIn reports whether a rejoiner waits for a fence that is above known, and no further than held.
-func (g *Gate) HasFenceIn(known, held message.EntryID) bool {
+func (g *Gate) HasFenceIn(known message.Fences, held message.EntryID) bool {
 	return slices.ContainsFunc(g.rejoiners, func(s *Rejoiner) bool {
 		barrier := message.EntryID{Term: held.Term, Index: s.Barrier}
-		return !s.Admitted && s.Doubt.Unproved() && barrier.After(known) && !barrier.After(held)
+		return !s.Admitted && s.Doubt.Unproved() && barrier.After(known.Of(s.Replica)) && !barrier.After(held)
 	})
 }
 

@@ -34,7 +34,7 @@ func TestWhatMakesABarrierSafeAfterAPowerCut(t *testing.T) {
 			for _, m := range members.List {
 				ballot.Cast(1, m.Replica, message.Doubt{Nonce: 1}, true)
 			}
-			gate := NewGate(&world.World{Settings: world.Settings{Grace: 1}}, &ballot, barrier)
+			gate := NewGate(&world.World{Settings: world.Settings{Grace: 1}}, &ballot, cluster.Members{}, barrier)
 			for i, s := range gate.rejoiners {
 				v := c.voters[i]
 				s.Held, s.Witnessed, s.Admitted = v.Held, v.Witnessed, v.Admitted
@@ -53,7 +53,7 @@ func TestWhatMakesABarrierSafeAfterAPowerCut(t *testing.T) {
 }
 
 func TestANewStartGetsABarrierThatNobodyHasHeardOf(t *testing.T) {
-	gate := NewGate(new(world.World), new(Ballot), 0)
+	gate := NewGate(new(world.World), new(Ballot), cluster.Members{}, 0)
 	for nonce := uint64(1); nonce <= 3; nonce++ {
 		named := gate.Barrier()
 		if s := gate.Hear(1, message.Doubt{Nonce: nonce}, 10); s.Barrier <= named || s.Barrier < 10 {
@@ -73,7 +73,7 @@ func TestOnlyAWitnessOfTheLastRecountBacksTheFirstBarrier(t *testing.T) {
 	for _, q := range b.Recount(7, fiveVoters(), Wait{Over: true})[1:] {
 		b.Reaffirm(&message.Reaffirm{Recount: q, Witness: q.To != 2})
 	}
-	for _, s := range NewGate(new(world.World), &b, barrier).rejoiners {
+	for _, s := range NewGate(new(world.World), &b, cluster.Members{}, barrier).rejoiners {
 		if got, want := s.Witnessed == barrier, s.Replica > 2; got != want {
 			t.Errorf("replica %d is a witness: %v", s.Replica, got)
 		}
@@ -98,7 +98,7 @@ func TestAWaitSpeaksForOneRecentStart(t *testing.T) {
 			t.Errorf("without replica %d: won = %v", silent, won)
 		}
 
-		gate := NewGate(&world.World{Settings: world.Settings{Grace: 1}}, &b, barrier)
+		gate := NewGate(&world.World{Settings: world.Settings{Grace: 1}}, &b, cluster.Members{}, barrier)
 		for _, s := range gate.rejoiners {
 			if s.Replica != silent {
 				s.Held = barrier

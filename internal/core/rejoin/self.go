@@ -30,7 +30,7 @@ func NewSelf(w *world.World, saved disk.Saved) Self {
 	if saved.Proof.Replica != s.id || saved.State.Blank {
 		saved.Proof = disk.Proof{}
 	}
-	s.proof = NewProof(message.EntryID(saved.Proof.Fence), message.EntryID(saved.Proof.Trusted))
+	s.proof = NewProof(s.id, saved.Proof)
 	s.SaveProof()
 	return s
 }
@@ -45,9 +45,14 @@ func (s *Self) Trusted() bool { return s.doubt.Trusted() }
 func (s *Self) Doubt() message.Doubt { return s.doubt }
 
 // StatedDoubt returns the doubt as peers are told it now.
-func (s *Self) StatedDoubt() message.Doubt {
-	doubt := s.doubt
+func (s *Self) StatedDoubt() message.Doubt { return s.WithProof(s.doubt) }
+
+// WithProof adds to doubt what the sync mark says now.
+func (s *Self) WithProof(doubt message.Doubt) message.Doubt {
 	doubt.Proved = s.Proved()
+	if doubt.Proved && s.w.Level >= cluster.OwnFenceLevel {
+		doubt.ProvedTo = s.proof.trusted
+	}
 	return doubt
 }
 
@@ -113,11 +118,11 @@ func (s *Self) MarkCurrent() { s.doubt.Vouched = true }
 // Proved reports whether the sync mark speaks for this start.
 func (s *Self) Proved() bool { return s.MayBeCurrent() && s.proof.Holds() }
 
-// Fence is [Proof.Fence].
-func (s *Self) Fence() message.EntryID { return s.proof.Fence() }
+// Fences returns the latest fences that the replica has heard of.
+func (s *Self) Fences() message.Fences { return s.proof.fences }
 
-// RaiseFence is [Proof.Raise]. If the fence has risen, call SaveProof before anything is sent.
-func (s *Self) RaiseFence(fence message.EntryID) bool { return s.proof.Raise(fence) }
+// RaiseFences is [Proof.Raise]. If a fence has risen, call SaveProof before anything is sent.
+func (s *Self) RaiseFences(fences message.Fences) bool { return s.proof.Raise(fences) }
 
 // maxClockLag is how far a peer's wall clock may be ahead of a start with a proof, in milliseconds.
 const maxClockLag = 5000
@@ -129,7 +134,7 @@ func (s *Self) CheckClock(peersWall int64) (fence message.EntryID, ends bool) {
 		return fence, false
 	}
 	s.w.Log.Warn("a peer's clock is far ahead, so the sync mark does not count", "group", s.group)
-	fence = s.proof.Trusted()
+	fence = s.proof.trusted
 	fence.Index++
 	return fence, true
 }
@@ -142,6 +147,4 @@ func (s *Self) RenewProof(last message.EntryID) {
 }
 
 // SaveProof writes the proof to the sync mark.
-func (s *Self) SaveProof() {
-	s.w.Disk.SetProof(s.group, disk.Proof{Replica: s.id, Fence: disk.Position(s.proof.Fence()), Trusted: disk.Position(s.proof.Trusted())})
-}
+func (s *Self) SaveProof() { s.w.Disk.SetProof(s.group, s.proof.Saved()) }

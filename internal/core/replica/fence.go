@@ -1,41 +1,56 @@
 package replica
 
 import (
+	"slices"
+
 	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
-// This file keeps the group's fence, which ends the proofs of sync marks.
+// This file keeps the group's fences, which end the proofs of sync marks.
 // Package rejoin has the rule, at [rejoin.Proof].
 
-// hearFence takes in the fence on a message, and discounts its sender's proof if that was judged by an earlier one.
-func (r *Replica) hearFence(fence message.EntryID, sender *message.Doubt) {
-	r.raiseFence(fence)
-	sender.Proved = sender.Proved && fence == r.self.Fence()
+// hearFences takes in the fences on a message, and discounts its sender's proof if this replica knows a later one for it.
+func (r *Replica) hearFences(fences message.Fences, from cluster.ReplicaID, sender *message.Doubt) {
+	r.raiseFences(fences)
+	if sender.Proved && sender.ProvedTo == (message.EntryID{}) { // as below cluster.OwnFenceLevel
+		sender.ProvedTo = fences.Of(from)
+	}
+	sender.Disprove(r.self.Fences().Of(from))
 }
 
 // checkProofAgainst gives up the proof if a peer's clock is far ahead.
 func (r *Replica) checkProofAgainst(wall int64) {
 	if fence, ends := r.self.CheckClock(wall); ends {
-		r.raiseFence(fence)
+		r.raiseFences(message.Fences{All: fence})
 	}
 }
 
-func (r *Replica) raiseFence(fence message.EntryID) {
-	if !r.self.RaiseFence(fence) {
+func (r *Replica) raiseFences(fences message.Fences) {
+	if !r.self.RaiseFences(fences) {
 		return
 	}
-	r.ballot.Disprove()
+	r.ballot.Disprove(r.self.Fences())
 	if r.lead != nil {
-		r.lead.gate.Disprove(r.log.last().Index + 1)
-		r.adoptGatesFence()
+		r.lead.gate.Disprove(r.self.Fences(), r.log.last().Index+1)
+		r.adoptGatesFences()
 	}
 	r.self.SaveProof()
 }
 
-// adoptGatesFence must follow each change to the gate, before a barrier is sent.
-func (r *Replica) adoptGatesFence() {
-	if index := r.lead.gate.Fence(); index != 0 {
-		r.raiseFence(message.EntryID{Term: r.state.Term, Index: index})
+// adoptGatesFences must follow each change to the gate, before a barrier is sent.
+func (r *Replica) adoptGatesFences() { r.raiseFences(r.lead.gate.Fences(r.state.Term)) }
+
+// foldFences makes one fence of all, once that ends no member's proof. Messages are then shorter.
+func (r *Replica) foldFences() {
+	l, latest := r.lead, r.self.Fences().Latest()
+	fallsShort := func(m cluster.Member) bool {
+		match := l.peers.of(m.Replica).match
+		return !l.peers.healthy(m.Replica) || match < l.first || latest.After(message.EntryID{Term: r.state.Term, Index: match})
+	}
+	if latest != r.self.Fences().All && !slices.ContainsFunc(r.sm.Members.List, fallsShort) {
+		r.w.Mark("rejoin.fences-folded")
+		r.raiseFences(message.Fences{All: latest})
 	}
 }
 
@@ -43,5 +58,5 @@ func (r *Replica) adoptGatesFence() {
 // The leader's next append tells it.
 func (r *Replica) acksUnknownFence(in *message.Raft) bool {
 	held := message.EntryID{Term: r.state.Term, Index: in.Msg.GetIndex()}
-	return isAck(in.Msg) && in.Fence != (message.EntryID{}) && r.lead.gate.HasFenceIn(in.Fence, held)
+	return isAck(in.Msg) && in.Fences.All != (message.EntryID{}) && r.lead.gate.HasFenceIn(in.Fences, held)
 }

@@ -1,0 +1,80 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/tallyhoe/verdict/internal/core/rejoin"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/command"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
+)
+
+func TestRandomRestartsWithAMinorityLost(t *testing.T) {
+	runSeedsOf(t, []script{{"lost-minority", 210, drawLostMinorityShape, (*sim).playLostMinority}},
+		"minority.restart-in-a-change", "minority.flicker", "change.applied", "rejoin.trust-given-up")
+}
+
+// The newcomer's first reply reaches the leader while a is down, and nothing commits without a.
+func TestAnotherStartDoesNotEndTheProofOfAVoterThatIsDown(t *testing.T) {
+	for name, prepare := range map[string]func(*stage) (newcomer *node){
+		"a learner": func(s *stage) *node {
+			s.outsider.crash(true)
+			s.expect(s.req(s.leader, s.change(0, command.AddLearner, s.outsider)), outcome.Committed)
+			return s.outsider
+		},
+		"an empty voter":   func(s *stage) *node { s.c.wipe(); return s.c },
+		"a rebooted voter": func(s *stage) *node { s.c.reboot(); return s.c },
+	} {
+		t.Run(name, func(t *testing.T) {
+			tellWithMarksAt(t, cluster.OwnFenceLevel, 5, func(s *stage) {
+				s.c.crash(true)
+				s.d.crash(true)
+				newcomer := prepare(s)
+				s.a.crash(false)
+				s.start(newcomer)
+				s.pass(timeout / 2)
+				newcomer.crash(true)
+				s.start(s.a)
+				s.within(grace, "a rejoins", func() bool { return s.a.replica(0).Trusted })
+				s.commit(s.b)
+			})
+		})
+	}
+}
+
+// Of those that the original meets, only b has backed the other run, and b has since lost its mark.
+func TestAVoterThatHasLostItsMarkStillCatchesAFolderThatHasRunElsewhere(t *testing.T) {
+	for name, rebooted := range map[string]func(*stage) []*node{
+		"its leader tells it the fence": func(s *stage) []*node { return []*node{s.b} },
+		"all have forgotten the fence":  func(s *stage) []*node { return []*node{s.leader, s.b, s.c, s.d} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			tellWithMarks(t, 5, func(s *stage) {
+				s.c.crash(true)
+				s.a.crash(false)
+				s.a.copyDisk()
+				s.a.changePlace()
+				s.a.start()
+				s.within(timeout, "the copy rejoins", func() bool { return s.a.replica(0).Trusted })
+				s.commit(s.leader)
+				s.a.crash(true)
+				for _, n := range rebooted(s) {
+					n.crash(true)
+					n.reboot()
+				}
+				s.moment()
+				s.start(rebooted(s)...)
+				s.start(s.c)
+				s.within(3*grace, "they rejoin", func() bool { return s.b.replica(0).Trusted && s.c.replica(0).Trusted })
+				s.leader.crash(true)
+				s.d.crash(true)
+				s.a.changePlace()
+				s.a.rollBack(s.a.copies[0])
+				s.start(s.a)
+				s.noSuccessor()
+				proof := rejoin.NewProof(s.a.replica(0).Replica, s.a.process.drive.mark.Proof(0))
+				s.must(!proof.Holds(), "a fence ends the original's proof")
+			})
+		})
+	}
+}
