@@ -113,11 +113,12 @@ func (l Limits) keys(limit, kept int64) int64 {
 }
 
 // briefBacklog returns what the outcomes of brief IDs may take beyond their share, while the mark cannot pass them.
-func (l Limits) briefBacklog() int64 {
+// Snapshots hold them, so with the other bytes they must stay within what [Volumes] allows those.
+func (l Limits) briefBacklog(other int64) int64 {
 	if l.Disk == 0 {
 		return l.Process.brief()
 	}
-	return min(l.Process.brief(), max(l.Disk, leastDisk))
+	return min(l.Process.brief(), max(withOutcomes(l.Disk)-other, leastDisk))
 }
 
 // Shortage returns what a node with these limits lacks when it holds u.
@@ -134,7 +135,7 @@ func (l Limits) Shortage(u Use) (s Shortage) {
 		add(Outcomes, u.Kept >= kept)
 		add(Reserve, u.Kept >= kept+whole/8)
 		add(OldBrief, u.Brief >= brief)
-		add(Brief, l.Process > 0 && u.Brief >= brief+l.briefBacklog())
+		add(Brief, l.Process > 0 && u.Brief >= brief+l.briefBacklog(u.Keys+u.Kept+brief))
 	}
 	return s
 }

@@ -20,6 +20,7 @@ func TestShortage(t *testing.T) {
 		"a small disk bounds outcomes":          {Limits{Disk: 40 * mib}, 0, 30, 0, Outcomes},
 		"a disk that others fill leaves some":   {Limits{Memory: 800 * mib, Disk: 1}, 100, 1, 0, Disk},
 		"keys stop at the disk's limit too":     {Limits{Memory: 800 * mib, Disk: 400 * mib}, 400, 0, 0, Disk},
+		"brief outcomes must fit the snapshots": {Limits{Disk: 400 * mib, Process: 24_000 * mib}, 390, 0, 111, Brief | OldBrief},
 		"without limits, nothing is ever short": {Limits{Process: 100 * mib}, 5000, 5000, 5000, 0},
 	} {
 		if got := c.limits.Shortage(Use{Keys: c.keys * mib, Kept: c.kept * mib, Brief: c.brief * mib}); got != c.want {

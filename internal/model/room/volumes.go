@@ -23,11 +23,14 @@ func (v Volumes) Limit() int64 {
 	return max(min(v.Snapshots/5*2, v.Log/3*2), 1)
 }
 
+// withOutcomes returns the bytes of the snapshots at a limit.
+func withOutcomes(limit int64) int64 { return limit / 4 * 5 }
+
 // LogRoom returns what the log may fill. Only a few snapshots are written at a time, so small groups leave it more.
 func (v Volumes) LogRoom() int64 {
 	if !v.Shared {
 		return v.Log
 	}
-	snapshots := v.Limit() / 4 * 5
+	snapshots := withOutcomes(v.Limit())
 	return v.Log - snapshots - min(snapshots, MostSnapshots*v.LargestSnapshot)
 }

@@ -104,7 +104,7 @@ func BenchmarkOpen(b *testing.B) {
 		round(s, index, data)
 	}
 	for g := range cluster.GroupID(benchGroups) {
-		must(b, s.saveNow(metaAt(g, 1, 1, 2+rounds*uint64(g)/benchGroups), state))
+		must(b, s.saveNow(metaAt(g, 1, 1, 2+rounds*uint64(g)/benchGroups), state, (*draft).save))
 	}
 	must(b, s.Close())
 

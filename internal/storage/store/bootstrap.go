@@ -22,7 +22,7 @@ func (s *Store) Bootstrap(meta disk.SnapshotMeta, state *kv.State) (Replica, err
 	if old := (*s.snapshotSet.heads.Load())[meta.Group].State; old.Replica == meta.Replica && old.Term > meta.Term {
 		err = fmt.Errorf("its replica here has already reached term %d", old.Term)
 	} else {
-		err = s.saveNow(meta, state)
+		err = s.saveNow(meta, state, (*draft).save)
 		if err == nil {
 			s.Append(disk.Record{Group: meta.Group, State: saved.State})
 			err = s.log.Sync()
@@ -35,10 +35,10 @@ func (s *Store) Bootstrap(meta disk.SnapshotMeta, state *kv.State) (Replica, err
 	return Replica{saved, state}, nil
 }
 
-func (s *Store) saveNow(meta disk.SnapshotMeta, state *kv.State) error {
+func (s *Store) saveNow(meta disk.SnapshotMeta, state *kv.State, save func(*draft) error) error {
 	source := state.Snapshot()
 	defer source.Close()
-	d := s.beginDraft(meta, nil, math.MaxInt64)
+	d := s.beginDraft(meta, nil, math.MaxInt64, save)
 	var chunk []byte
 	for last := false; !last; {
 		for !d.Ready() {

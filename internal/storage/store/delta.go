@@ -34,7 +34,7 @@ func (s *Store) BeginDelta(meta disk.SnapshotMeta, delta disk.Delta) disk.Snapsh
 	if base.size+growth > delta.WholeBytes+delta.WholeBytes/staleShare || s.snapshotSet.bytes.Load()+growth > s.space.Load().Limit() {
 		return nil
 	}
-	return s.beginDraft(meta, base, growth)
+	return s.beginDraft(meta, base, growth, (*draft).save)
 }
 
 // claim returns o's file if it can take a delta. It can take no other until that one has been added.

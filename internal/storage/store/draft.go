@@ -20,6 +20,9 @@ const (
 	// pieces, which are cheap to free, and little of it waits in any cache where
 	// a sync of the log might have to flush it.
 	stretch = 16 << 20
+
+	// A larger part gets nothing of the reserve. It would probably spend that, and still fail.
+	smallPart = 64 << 10
 )
 
 var errAborted = errors.New("snapshot was given up")
@@ -46,16 +49,17 @@ type draft struct {
 
 // BeginSnapshot implements [disk.Disk].
 func (s *Store) BeginSnapshot(meta disk.SnapshotMeta) disk.SnapshotWriter {
-	return s.beginDraft(meta, nil, math.MaxInt64)
+	return s.beginDraft(meta, nil, math.MaxInt64, (*draft).save)
 }
 
-func (s *Store) beginDraft(meta disk.SnapshotMeta, base *snapshotFile, most int64) *draft {
+func (s *Store) beginDraft(meta disk.SnapshotMeta, base *snapshotFile, most int64, save func(*draft) error) *draft {
 	d := &draft{store: s, meta: meta, base: base, most: most, work: make(chan struct{}, 1), moved: make(chan struct{}, 1)}
 	d.pages.full, d.paced = d.push, s.planner.wants(meta.Group)
 	_, _ = d.pages.Write(make([]byte, snapshot.HeadSize)) // it cannot fail
 	d.encoder = snapshot.NewWriter(&d.pages, meta)
 	s.planner.begin(meta.Group, base != nil)
-	if !s.spawn(func() { d.end(d.save()) }) {
+	s.logCeiling.tried.Store(int64(s.sinceOpen()))
+	if !s.spawn(func() { d.end(save(d)) }) {
 		d.end(errAborted)
 	}
 	return d
@@ -235,12 +239,16 @@ func (d *draft) writePage(file vfs.File, data []byte, start, written int64) erro
 	if d.paced && !d.store.logThrottle.on.Load() {
 		d.store.pacer.wait(d.cost(len(data)))
 	}
+	if written+int64(len(data)) > smallPart {
+		file = vfs.WithoutReserve(file)
+	}
 	ahead := min(stretch, d.store.space.Load().free/16, d.most-written)
 	if written%stretch == pageSize && ahead > 0 { // a part of one page needs neither
 		if err := cmp.Or(file.Sync(), file.Allocate(start+written+ahead)); err != nil {
 			return err
 		}
 	}
+	d.store.logCeiling.tried.Store(int64(d.store.sinceOpen()))
 	n, err := file.WriteAt(vfs.Pad(data), start+written)
 	d.store.snapshotWritten.Add(int64(n))
 	return err

@@ -103,6 +103,9 @@ func (s *Store) watch() {
 		case <-tick.C:
 			s.measureSpace()
 			s.keepReserve()
+			if s.noRoom.Load() != nil {
+				s.planner.retry()
+			}
 			s.mark.SetBooted(syncmark.Booted())
 		case <-s.closed:
 			return

@@ -12,8 +12,8 @@ const leastPace = 1 << 20
 // than snapshots can cut the log would fill the disk, though the data does not grow.
 //
 // It is on while the log has over half of its room. Snapshots then go at full speed, and the log earns
-// one byte for every four of theirs. In case they cannot be written, it also earns its room once a minute.
-// Only the log's writer changes a throttle.
+// one byte for every four of theirs. In case they cannot be written, it also earns its room once a minute,
+// up to its [logCeiling]. Only the log's writer changes a throttle.
 type logThrottle struct {
 	on atomic.Bool
 

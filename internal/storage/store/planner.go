@@ -73,6 +73,16 @@ func (p *planner) end(g cluster.GroupID) {
 	})
 }
 
+// retry asks all groups again. It is for a log that has stopped, and so begins no new segment.
+func (p *planner) retry() {
+	p.update(func() {
+		clear(p.ended)
+		for g := range p.asked {
+			p.asked[g] = p.view.Segment - graceSegments
+		}
+	})
+}
+
 func (p *planner) update(change func()) {
 	p.mu.Lock()
 	defer p.mu.Unlock()

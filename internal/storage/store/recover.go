@@ -79,6 +79,9 @@ func (r *recovery) run() (replicas []Replica, err error) {
 	if err := r.inspect(); err != nil {
 		return nil, err
 	}
+	if err := r.coverFullLog(); err != nil {
+		return nil, err
+	}
 	if err := r.openMark(); err != nil {
 		return nil, err
 	}
@@ -125,7 +128,7 @@ func (r *recovery) run() (replicas []Replica, err error) {
 		return nil, err
 	}
 	r.log, err = r.found.Start(groups, wal.Options{
-		Counts: r.makeOwnOrWait, AwaitRoom: r.awaitRoom, Hold: r.holdLog, Budget: r.budget, Erode: r.logEroder.erode,
+		Counts: r.makeOwnOrWait, AwaitRoom: r.awaitRoom, Hold: r.holdLog, Refuse: r.refuseRecords, Budget: r.budget, Erode: r.logEroder.erode,
 		Ended: r.mark.Synced, Synced: r.synced, Changed: r.logChanged, Failed: r.failed, CopyFailed: r.copyFailed,
 	})
 	if err != nil {

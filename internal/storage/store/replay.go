@@ -62,6 +62,11 @@ func (p *playback) take(run wal.Run, commit, settled uint64) {
 	}
 }
 
+// committedIn reports whether f shows the last entry taken as committed.
+func (p *playback) committedIn(f wal.Found) bool {
+	return p.index <= f.Head.State.Commit && f.Log.Has(p.term, p.index)
+}
+
 // players are the goroutines that take committed entries to the playbacks. Each group has one of them.
 type players struct {
 	snapshots map[cluster.GroupID]*loaded
@@ -200,8 +205,7 @@ func (r *recovery) finishReplay(replicas []Replica, groups map[cluster.GroupID]w
 
 // rewind loads l again, if it has taken an entry that f does not show committed.
 func (r *recovery) rewind(l *loaded, f wal.Found) error {
-	p := &l.played
-	if p.index == l.meta.Index || p.index <= f.Head.State.Commit && f.Log.Has(p.term, p.index) {
+	if l.played.index == l.meta.Index || l.played.committedIn(f) {
 		return nil
 	}
 	l.discard()

@@ -14,7 +14,7 @@ import (
 const (
 	reserveFile = "reserve" // in the log's folder
 
-	// reserveSize is some 4,000 small batches of the log.
+	// reserveSize is some 2,500 small batches of the log, and releaseRoom.
 	reserveSize = 16 << 20
 
 	// reserveBelow is the free space from which the reserve is taken. A disk with more is not filled between two measurements.
@@ -24,7 +24,7 @@ const (
 	lowWater = 8 << 20
 
 	// roomInterval is how often the log's writer tries again while it finds no room.
-	roomInterval = 100 * time.Millisecond
+	roomInterval = 20 * time.Millisecond
 )
 
 // A space is one measurement of a store's volumes.
@@ -120,7 +120,8 @@ func (s *Store) measureSpace() {
 
 // keepReserve takes the reserve, or what has been spent of it, once there is room.
 func (s *Store) keepReserve() {
-	if !s.space.Load().short && s.freeIn(s.logDir()) < reserveBelow && s.reserve.Held() < reserveSize {
+	free, lacking := s.freeIn(s.logDir()), reserveSize-s.reserve.Held()
+	if lacking > 0 && free-lacking >= lowWater && free < reserveBelow {
 		_ = s.reserve.Fill(reserveSize) // or else the next call does
 	}
 }

@@ -91,6 +91,8 @@ type Store struct {
 	planner     planner
 	pacer       *pacer
 	logThrottle logThrottle
+	logCeiling  logCeiling
+	opened      time.Time
 	reserve     *vfs.Reserve
 	logTokens   logTokens
 	wake        atomic.Pointer[func()]
@@ -122,7 +124,7 @@ func Open(dir string, o Options) (*Store, []Replica, error) {
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 	o.LogBudget = cmp.Or(o.LogBudget, DefaultLogBudget)
 	o.Memory = cmp.Or(o.Memory, kv.Heap)
-	s := &Store{folder: folder{o.FS, dir}, opts: o, byPath: o.FS, mark: new(syncmark.Mark), closed: make(chan struct{}), sweep: make(chan struct{}, 1)}
+	s := &Store{folder: folder{o.FS, dir}, opts: o, opened: time.Now(), byPath: o.FS, mark: new(syncmark.Mark), closed: make(chan struct{}), sweep: make(chan struct{}, 1)}
 	if err := s.claim(); err != nil {
 		s.release()
 		return nil, nil, err

@@ -9,6 +9,9 @@ import (
 // reserveSlack is given up with each piece of a reserve, for the file system's own records.
 const reserveSlack = 16 * Block
 
+// largestAllocation is the most that a reserve gives for bytes that are not needed yet.
+const largestAllocation = 1 << 20
+
 // A Reserve is an FS that holds room in a file, which other programs therefore cannot take. A change
 // that finds no room gets as much of it as it needs, and is tried once more. A sync never is.
 type Reserve struct {
@@ -48,7 +51,7 @@ func (r *Reserve) try(n int64, change func() error) error {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if !r.release(n + reserveSlack) {
+	if !r.release(n) {
 		return err
 	}
 	return change()
@@ -61,7 +64,7 @@ func (r *Reserve) release(n int64) (ok bool) {
 	}
 	defer file.Close()
 	held, err := file.Size()
-	return err == nil && held >= n && file.Truncate(held-n) == nil
+	return err == nil && held >= max(n, 1) && file.Truncate(max(held-n-reserveSlack, 0)) == nil
 }
 
 func (r *Reserve) Rename(from, to string) error {
@@ -85,6 +88,14 @@ func (r *Reserve) wrap(file File, err error) (File, error) {
 	return reserveFile{file, r}, nil
 }
 
+// WithoutReserve returns file so that its changes get no room from a [Reserve].
+func WithoutReserve(file File) File {
+	if f, ok := file.(reserveFile); ok {
+		return f.File
+	}
+	return file
+}
+
 type reserveFile struct {
 	File
 	reserve *Reserve
@@ -102,6 +113,9 @@ func (f reserveFile) Allocate(size int64) error {
 	old, err := f.Size()
 	if err != nil {
 		return err
+	}
+	if size-old > largestAllocation {
+		return f.File.Allocate(size)
 	}
 	return f.reserve.try(max(size-old, 0), func() error { return f.File.Allocate(size) })
 }

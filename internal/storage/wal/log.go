@@ -25,6 +25,10 @@ type Options struct {
 	// Hold, if set, is asked before each batch. While it says so, records wait, and only releases are written.
 	Hold func() bool
 
+	// Refuse, if set, is asked next, with the most that the batch can exceed its segment by. It may say that the disk
+	// is full. Records then wait as for Hold, and as long as AwaitRoom says.
+	Refuse func(excess int64) error
+
 	// Budget returns the size within which snapshots are meant to keep the log.
 	Budget func() int64
 

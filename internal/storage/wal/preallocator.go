@@ -68,6 +68,9 @@ func (s *preallocator) take(again func(error) bool) (openSegment, error) {
 	d := <-s.ready
 	for retry := vfs.NoRoom(d.err); retry; retry = again(d.err) {
 		d.segment, d.err = s.prepare(d.number, min(d.capacity, firstCapacity))
+		if vfs.NoRoom(d.err) {
+			d.segment, d.err = s.prepare(d.number, minCapacity)
+		}
 	}
 	return d.segment, d.err
 }
@@ -111,6 +114,15 @@ func (s *preallocator) shed(keep int64) (large vfs.File, err error) {
 		}
 	}
 	return large, nil
+}
+
+// yield removes some free segments at once, since their room is needed.
+func (s *preallocator) yield() error {
+	large, err := s.shed(0)
+	if large != nil {
+		large.Close()
+	}
+	return err
 }
 
 // prepare makes a segment. The file has its full size before it has its name, and

@@ -46,7 +46,7 @@ func (l *Log) SyncReplica(g cluster.GroupID, replica cluster.ReplicaID) error {
 	})
 }
 
-// pause is what the writer does while records are held.
+// pause lets snapshots pass the records that are held.
 func (l *Log) pause() {
 	l.mu.Lock()
 	l.holds++

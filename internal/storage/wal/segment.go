@@ -44,6 +44,9 @@ func capacityFor(logSize, budget int64) int64 {
 	return vfs.RoundUp(max(minCapacity, min(max(logSize/2, firstCapacity), budget/16, maxCapacity)))
 }
 
+// LargestSegment returns the capacity of a segment of a long log with that budget.
+func LargestSegment(budget int64) int64 { return capacityFor(2*maxCapacity, budget) }
+
 // A folder is where the segments are.
 type folder struct {
 	fs  vfs.FS

@@ -81,14 +81,20 @@ func (w *writer) write(steps []step) error {
 		if len(releases)+len(steps) == 0 {
 			return nil
 		}
-		held := mayHold && w.log.opts.Hold()
+		held, full := mayHold && w.log.opts.Hold(), w.refusal(steps)
+		held = held || full != nil
 		if held && len(releases) == 0 {
-			w.log.pause()
+			if err := w.wait(full); err != nil {
+				return err
+			}
 			continue
 		}
 		w.begin()
 		for i := range releases {
 			w.addStep(&releases[i])
+		}
+		if full != nil { // no new segment will carry them
+			w.carryStuck()
 		}
 		n := 0
 		for !held && n < len(steps) && (n == 0 || !w.full()) {
@@ -100,6 +106,33 @@ func (w *writer) write(steps []step) error {
 		}
 		steps = steps[n:]
 	}
+}
+
+// refusal returns why the next batch of steps must not be begun, or nil. Only its last record can exceed the segment.
+func (w *writer) refusal(steps []step) error {
+	if len(steps) == 0 || w.log.opts.Refuse == nil {
+		return nil
+	}
+	var size int64
+	room := w.current.capacity - w.current.size
+	for i := 0; i < len(steps) && size < min(room, fullBatch); i++ {
+		for _, e := range steps[i].Entries {
+			size += int64(len(e.Data))
+		}
+	}
+	return w.log.opts.Refuse(max(size-room, 0))
+}
+
+// wait is what the writer does while records are held, because the disk is full if that is not nil.
+func (w *writer) wait(full error) error {
+	w.log.pause()
+	if full == nil {
+		return nil
+	}
+	if err := w.preallocator.yield(); err != nil || w.log.opts.again(full) {
+		return err
+	}
+	return full
 }
 
 // begin starts a batch.
