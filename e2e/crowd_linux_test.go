@@ -23,8 +23,18 @@ import (
 // Gateways return all at once to a node with TLS, whose limit on open files is the kernel's default. It has a place for each.
 func TestACrowdGetsInUnderALowLimitOnFiles(t *testing.T) {
 	mark.Large(t)
+	crowdGetsIn(t)
+}
+
+// This node has room for only 84 of them at a time before they log in.
+func TestACrowdGetsInAtANodeWithLittleMemory(t *testing.T) {
+	mark.Large(t)
+	crowdGetsIn(t, "--process-memory", "128MiB")
+}
+
+func crowdGetsIn(t *testing.T, flags ...string) {
 	const limit = 4096
-	c := startCluster(t, local.Config{Nodes: 1, Groups: 1, Secure: true})
+	c := startCluster(t, local.Config{Nodes: 1, Groups: 1, Secure: true, ServeFlags: flags})
 	n, access := c.Nodes()[0], c.Access(auth.Writer)
 	trust, err := certs.Trust(access.TLSCA)
 	must(t, err)

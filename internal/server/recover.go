@@ -258,7 +258,9 @@ func (rc *recoverer) awaitService(ctx context.Context, g cluster.GroupID) error 
 
 // maxTelling keeps a recovery's calls, one for each group, well within the guest limiter and the open
 // files of a peer that has this node's limit.
-func maxTelling() int { return max(connlimit.Share(connlimit.FileLimit()).PeerGuests/4, 1) }
+func maxTelling(guestMemory int64) int {
+	return max(connlimit.Share(connlimit.FileLimit()).Within(guestMemory).PeerGuests/4, 1)
+}
 
 // tell sends node a verb that has work to do, and no reply. It waits for its turn.
 func (rc *recoverer) tell(ctx context.Context, node cluster.NodeID, verb string, arg any) error {

@@ -56,7 +56,7 @@ func (s *server) wireMember() {
 	s.backups = backupSource{identity: me, calls: calls, node: s.node, store: s.store, frozen: &s.frozen}
 	s.recoverer = recoverer{
 		identity: me, calls: calls, surveys: &s.surveys, placement: &s.placement, node: s.node,
-		frozen: &s.frozen, writeFile: s.store.WriteFile, telling: make(chan struct{}, maxTelling()),
+		frozen: &s.frozen, writeFile: s.store.WriteFile, telling: make(chan struct{}, maxTelling(s.keys.GuestMemory)),
 	}
 	s.outages = outageLogger{identity: me, surveys: &s.surveys, node: s.node}
 	s.inspector = inspector{identity: me, calls: calls, surveys: &s.surveys}

@@ -19,6 +19,9 @@ func (p Plan) Heap() int64 { return int64(p) / 4 }
 // Connections returns the most that all clients' connections should hold before they are slowed down.
 func (p Plan) Connections() int64 { return int64(p) / 16 }
 
+// Guests returns the most that connections which have not logged in may hold, on all ports.
+func (p Plan) Guests() int64 { return int64(p) / 16 }
+
 // Log returns the most that all replicas should keep of applied entries, for members that lag.
 func (p Plan) Log() int64 { return int64(p) / 16 }
 

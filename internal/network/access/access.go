@@ -15,6 +15,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/tallyhoe/verdict/internal/model/room"
 	"github.com/tallyhoe/verdict/internal/network/auth"
 	"github.com/tallyhoe/verdict/internal/network/certs"
 	"github.com/tallyhoe/verdict/internal/sys/reload"
@@ -28,6 +29,9 @@ type Files struct{ CA, Cert, Key, Users string }
 type Keys struct {
 	Certs *certs.Node // nil without TLS
 	Users *auth.Users // nil without authentication
+
+	// GuestMemory is what connections that have not logged in may hold, on all ports. It is zero if nobody need log in.
+	GuestMemory int64
 
 	log     *slog.Logger
 	sources []*reload.Source
@@ -52,6 +56,13 @@ func Open(f Files, log *slog.Logger, hosts ...string) (*Keys, error) {
 		}
 	}
 	return k, nil
+}
+
+// LimitGuests sets GuestMemory, for a process with the given memory.
+func (k *Keys) LimitGuests(plan room.Plan) {
+	if k.Users != nil || k.Certs != nil {
+		k.GuestMemory = plan.Guests()
+	}
 }
 
 func (k *Keys) add(name string, load func(textfile.Reader) error, paths ...string) error {
@@ -91,7 +102,7 @@ func (k *Keys) Usable() error {
 
 var (
 	expiry  = prometheus.NewDesc("verdict_certificate_expiry_seconds", "Time until the certificate in use, or its authority, expires; infinite without TLS.", nil, nil)
-	refused = prometheus.NewDesc("verdict_reload_refused", "Whether the certificates or users on disk were refused, so that earlier ones are in force.", nil, nil)
+	refused = prometheus.NewDesc("verdict_reload_refused", "Whether the certificates on disk were refused, or the users file or a line of it.", nil, nil)
 	logins  = prometheus.NewDesc("verdict_failed_logins_total", "Wrong names or secrets, on the client and HTTP ports.", nil, nil)
 	denials = prometheus.NewDesc("verdict_denied_requests_total", "Commands and pages that were above their user's role.", nil, nil)
 )

@@ -22,9 +22,10 @@ func (k *Keys) GuardWeb(web *http.Server, l net.Listener, addrs ...string) net.L
 	if k.Users == nil && k.Certs == nil {
 		web.Handler = refuseOtherHosts(web.Handler, hosts(addrs))
 	}
-	l = connlimit.Bound(l.(*net.TCPListener), connlimit.Share(connlimit.FileLimit()).Web)
+	shares := connlimit.Share(connlimit.FileLimit()).Within(k.GuestMemory)
+	l = connlimit.Bound(l.(*net.TCPListener), shares.Web)
 	if k.Users != nil {
-		k.Users.Guard(web, roleForPage)
+		k.Users.Guard(web, shares.WebGuests, roleForPage)
 		l = connlimit.LimitedListener{Listener: l}
 	}
 	if k.Certs != nil {

@@ -17,6 +17,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
 	"regexp"
@@ -25,6 +26,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tallyhoe/verdict/internal/sys/textfile"
+	"github.com/tallyhoe/verdict/internal/sys/wholefile"
 )
 
 // A Role says what a client may do. Each includes those before it.
@@ -83,29 +85,31 @@ func (c Credential) Name() string { return c.name }
 func (u *Users) Role(c Credential) Role { return (*u.current.Load())[c] }
 
 var (
+	lineEnd     = regexp.MustCompile(`\r\n?|\n`)
 	validName   = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
 	validDigest = regexp.MustCompile(`^sha256:[0-9a-f]{64}$`)
 )
 
-// Load replaces u by a users file, unless that is bad. Its errors quote nothing, in case
-// a secret has been put there.
+// Load replaces u by the good lines of a users file, even if it returns an error: a mistake in the
+// file must not keep a secret in force that is gone from it. Only a file that exists and
+// cannot be read changes nothing. The errors quote nothing, in case a secret has been put there.
 func (u *Users) Load(read textfile.Reader, path string) error {
 	text, err := read(path)
-	if err != nil {
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
 	users := roles{}
-	for i, line := range strings.Split(string(text), "\n") {
+	for i, line := range lineEnd.Split(string(text), -1) {
 		line, _, _ = strings.Cut(line, "#")
-		if err := users.add(strings.Fields(line)); err != nil {
-			return fmt.Errorf("%s, line %d: %w", path, i+1, err)
+		if bad := users.add(strings.Fields(line)); bad != nil && err == nil {
+			err = fmt.Errorf("%s, line %d: %w", path, i+1, bad)
 		}
 	}
-	if len(users) == 0 {
+	u.current.Store(&users)
+	if len(users) == 0 && err == nil {
 		return fmt.Errorf("%s lists nobody; add someone with 'verdict user'", path)
 	}
-	u.current.Store(&users)
-	return nil
+	return err
 }
 
 func (u roles) add(words []string) (err error) {
@@ -122,28 +126,39 @@ func (u roles) add(words []string) (err error) {
 }
 
 // AddUser draws a secret, writes it to a new file at secretPath, and adds its
-// digest to the users file at path.
+// digest to the users file at path. If it fails, it leaves both as they were.
 func AddUser(path, name string, role Role, secretPath string) error {
 	if !validName.MatchString(name) {
 		return fmt.Errorf("user %q: use 1 to 63 letters, digits, dots, dashes and underscores, starting with a letter or digit", name)
 	}
-	list, err := textfile.Read(path)
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
+	secret := rand.Text()
+	if err := wholefile.Create(secretPath, 0o600, []byte(secret+"\n")); err != nil {
 		return err
 	}
-	file, err := os.OpenFile(secretPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	err := appendLine(path, fmt.Sprintf("%s %s sha256:%x", name, role, sha256.Sum256([]byte(secret))))
+	if err != nil {
+		os.Remove(secretPath)
+	}
+	return err
+}
+
+// appendLine never writes the earlier lines, so it can neither lose one nor bring back one that is being deleted.
+func appendLine(path, line string) error {
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return err
 	}
-	secret := rand.Text()
-	_, err = fmt.Fprintln(file, secret)
-	if err := errors.Join(err, file.Close()); err != nil {
-		return err
-	}
-	if len(list) > 0 && !bytes.HasSuffix(list, []byte("\n")) {
-		list = append(list, '\n')
-	}
-	return os.WriteFile(path, fmt.Appendf(list, "%s %s sha256:%x\n", name, role, sha256.Sum256([]byte(secret))), 0o600)
+	defer file.Close()
+	return wholefile.WithLock(file, func() error {
+		saved, err := io.ReadAll(file)
+		if err == nil {
+			err = wholefile.Append(file, textfile.NextLine(saved, line))
+		}
+		if err != nil {
+			return err
+		}
+		return file.Sync()
+	})
 }
 
 // ReadSecret reads a file that [AddUser] wrote.

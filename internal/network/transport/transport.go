@@ -66,6 +66,8 @@ type Config struct {
 	TLS    func() *tls.Config // the present settings for both ends of a connection; nil for none
 	Logger *slog.Logger
 
+	GuestMemory int64 // for [connlimit.Shares.Within]
+
 	Names *names.Resolver // nil for one of its own
 
 	// Serve answers calls. Its context ends when the caller gives up.
@@ -148,7 +150,7 @@ func Listen(cfg Config) (*Transport, error) {
 	t := &Transport{
 		cfg:          cfg,
 		listener:     listener,
-		guests:       connlimit.Limiter{Size: min(maxGuests, connlimit.Share(connlimit.FileLimit()).PeerGuests)},
+		guests:       connlimit.Limiter{Size: min(maxGuests, connlimit.Share(connlimit.FileLimit()).Within(cfg.GuestMemory).PeerGuests)},
 		inbound:      map[source]*inbound{},
 		incarnations: map[cluster.NodeID]uint64{},
 		warnings:     rate.Sometimes{First: 5, Interval: 5 * time.Second},

@@ -113,7 +113,12 @@ func (k *call) dismiss() {
 	k.Finished(r)
 }
 
-func dismissedForm(dst []byte, _ *call) []byte { return appendFailure(dst, errStopping) }
+func dismissedForm(dst []byte, k *call) []byte {
+	if k.pipeline.revoked.Load() {
+		return appendFailure(dst, errRevoked)
+	}
+	return appendFailure(dst, errStopping)
+}
 
 // callPools keeps calls with their buffers. Class i is for those that need up
 // to 1 KiB << i, so that small commands are not charged for large buffers. The

@@ -94,6 +94,9 @@ func changes(c *conn, args [][]byte) error {
 		// If the first change is too large, the pipeline finds room and runs the query once more.
 		r := k.request()
 		page, served := f.run()
+		if c.revoked.Load() { // the page may hold what has changed since
+			page, served = nil, false
+		}
 		f.server.feedShare.pay(pageTime+time.Duration(len(page))*pageByteTime, 1)
 		r.Query, r.Refused, r.Items = command.NewPage(r.Query, command.Changes, f.page), !served, r.Items[:0]
 		r.Query.SetLimit(f.limit)

@@ -54,7 +54,9 @@ func configSet(c *conn, args [][]byte) error {
 	if err != nil || n < least || n > most {
 		return syntax.Failf("ERR the value must be an integer from %d to %d", least, most)
 	}
-	c.barrier()
+	if err := c.awaitTurn(); err != nil {
+		return err
+	}
 	c.caller().LogAction(c.server.cfg.Logger, "config set", bytes.Join(args[2:], []byte(" ")))
 	setting.Store(n)
 	c.reply(appendOK)

@@ -2,6 +2,7 @@ package api
 
 import (
 	"container/list"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
@@ -63,6 +64,8 @@ type pipeline struct {
 	readerWaits bool // a command cannot begin yet
 	inputWaits  bool // and the lookahead is full, so the client may be blocked in a write
 	broken      bool // replies can no longer be sent
+
+	revoked atomic.Bool // no more calls are run; see Server.EndRevoked
 
 	// The driver heeds these.
 	quit         bool // execute nothing more
@@ -143,7 +146,7 @@ func (p *pipeline) collectUntil(full int64) {
 // run adds a round to the next batch.
 func (p *pipeline) run(l round) {
 	switch {
-	case p.env.dismissing.Load() || p.withdrawn:
+	case p.env.dismissing.Load() || p.withdrawn || p.revoked.Load():
 		for k := range l.calls {
 			k.dismiss()
 		}

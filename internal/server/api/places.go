@@ -33,7 +33,7 @@ type place struct {
 // shareFiles sets the server's bounds by the given limit on open files.
 func (s *Server) shareFiles(limit int) {
 	s.places.mu.Lock()
-	s.places.shares = connlimit.Share(limit)
+	s.places.shares = connlimit.Share(limit).Within(s.cfg.GuestMemory)
 	s.places.makeRoom(s.places.shares.Clients)
 	s.places.mu.Unlock()
 	s.resizeGuests()

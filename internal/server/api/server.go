@@ -53,6 +53,8 @@ type Config struct {
 
 	// Memory lowers the bytes that connections may hold before they are slowed down. The hard limit is at most twice that.
 	Memory int64
+	// GuestMemory is for [connlimit.Shares.Within].
+	GuestMemory int64
 
 	TLS   *tls.Config // nil for plain TCP
 	Users *auth.Users // nil makes every client an admin
@@ -85,6 +87,8 @@ type Server struct {
 	gate      gate
 	scripts   scriptCache
 	tails     tails
+
+	awaitHandshake atomic.Int64 // guests that wait for their turn
 
 	commandsRun spreadCounter // commands
 	recent      recentFigures
@@ -165,6 +169,7 @@ func (s *Server) Serve(l net.Listener) error {
 		switch {
 		case err == nil:
 			s.open(sock)
+			s.paceAccepts()
 		case s.stopping.Load():
 			return nil
 		case errors.Is(err, net.ErrClosed):

@@ -125,7 +125,9 @@ func slowlogGet(c *conn, args [][]byte) (err error) {
 	if err != nil || count < -1 {
 		return failure("ERR count should be greater than or equal to -1")
 	}
-	c.barrier()
+	if err := c.awaitTurn(); err != nil {
+		return err
+	}
 	entries := c.server.slow.newestFirst()
 	if count >= 0 {
 		entries = entries[:min(count, int64(len(entries)))]
@@ -145,13 +147,17 @@ func slowlogGet(c *conn, args [][]byte) (err error) {
 }
 
 func slowlogLen(c *conn, _ [][]byte) error {
-	c.barrier()
+	if err := c.awaitTurn(); err != nil {
+		return err
+	}
 	c.replyInt(int64(len(c.server.slow.newestFirst())))
 	return nil
 }
 
 func slowlogReset(c *conn, _ [][]byte) error {
-	c.barrier()
+	if err := c.awaitTurn(); err != nil {
+		return err
+	}
 	c.caller().LogAction(c.server.cfg.Logger, "slowlog reset", nil)
 	c.server.slow.reset()
 	c.reply(appendOK)

@@ -39,7 +39,6 @@ type wire struct {
 	wakeReader signal       // while it waits within a command
 
 	// Other goroutines set these, and then wake the connection's own.
-	revoked   atomic.Bool // see Server.EndRevoked
 	givenUp   atomic.Bool // see ended.go
 	wantsNews atomic.Bool
 	hasNews   atomic.Bool

@@ -11,11 +11,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/model/room"
 	"github.com/tallyhoe/verdict/internal/network/access"
 	"github.com/tallyhoe/verdict/internal/network/engine"
 	"github.com/tallyhoe/verdict/internal/network/names"
 	"github.com/tallyhoe/verdict/internal/server/admin"
 	"github.com/tallyhoe/verdict/internal/server/api"
+	"github.com/tallyhoe/verdict/internal/sys/capacity"
 	"github.com/tallyhoe/verdict/internal/sys/heap"
 	"github.com/tallyhoe/verdict/internal/sys/reactor"
 )
@@ -57,6 +59,9 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	defer clients.Close()
 	front := api.Config{Proxy: true, Logger: cfg.Logger, Version: cfg.Version, Users: keys.Users}
+	plan := room.Plan(capacity.Own())
+	keys.LimitGuests(plan)
+	front.Memory, front.GuestMemory = 2*plan.Connections(), keys.GuestMemory // it has no data to hold
 	if keys.Certs != nil {
 		front.TLS = keys.Certs.Clients()
 	}
@@ -73,7 +78,8 @@ func Run(ctx context.Context, cfg Config) error {
 	background, end := context.WithCancel(context.Background())
 	defer end()
 	go keys.Watch(background, p.server.EndRevoked)
-	go heap.Tend(background)
+	go heap.Limit(background, 2*plan.Heap())
+	go heap.Tune(background, func() int64 { return 0 })
 	go p.follow(background)
 	failed := make(chan error, 1)
 	go func() { failed <- p.server.Serve(clients) }()

@@ -4,6 +4,7 @@ package reload
 import (
 	"context"
 	"crypto/sha256"
+	"fmt"
 	"log/slog"
 	"os"
 	"sync/atomic"
@@ -20,7 +21,7 @@ const pollEvery = 500 * time.Millisecond
 type Source struct {
 	Name  string
 	Paths []string
-	Load  func(textfile.Reader) error // must change nothing if it fails
+	Load  func(textfile.Reader) error // if it fails, it decides what is in force
 
 	tried, polled digest // at the last Load, and at the last poll
 	refused       atomic.Bool
@@ -34,6 +35,7 @@ func (s *Source) read() (digest, textfile.Reader) {
 	h, texts, errs := sha256.New(), map[string][]byte{}, map[string]error{}
 	for _, path := range s.Paths {
 		texts[path], errs[path] = textfile.Read(path)
+		fmt.Fprintln(h, len(texts[path]), errs[path]) // or an unreadable file would pass for an empty one
 		h.Write(texts[path])
 	}
 	return digest(h.Sum(nil)), func(path string) ([]byte, error) { return texts[path], errs[path] }
@@ -49,7 +51,7 @@ func (s *Source) try(d digest, files textfile.Reader) error {
 	return err
 }
 
-// Refused reports whether the last Try failed, so that earlier files are in force.
+// Refused reports whether the last Try failed.
 func (s *Source) Refused() bool { return s.refused.Load() }
 
 // settled takes a poll's digest, and reports whether the files have changed, and have then stayed the
@@ -61,7 +63,7 @@ func (s *Source) settled(d digest) bool {
 }
 
 // Watch tries each source when it has changed, and all at each signal, until ctx ends.
-// It calls loaded after each success.
+// It calls loaded after each try.
 func Watch(ctx context.Context, log *slog.Logger, signals <-chan os.Signal, sources []*Source, loaded func()) {
 	polls := time.NewTicker(pollEvery)
 	defer polls.Stop()
@@ -80,11 +82,12 @@ func Watch(ctx context.Context, log *slog.Logger, signals <-chan os.Signal, sour
 			if !asked && !s.settled(d) {
 				continue
 			}
-			if err := s.try(d, files); err != nil {
-				log.Error("cannot reload; the earlier files stay in force", "files", s.Name, "err", err)
+			err := s.try(d, files)
+			loaded()
+			if err != nil {
+				log.Error("cannot reload all of the files; mend them", "files", s.Name, "err", err)
 				continue
 			}
-			loaded()
 			log.Info("reloaded", "files", s.Name)
 		}
 	}

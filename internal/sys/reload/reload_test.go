@@ -45,8 +45,8 @@ func TestOnlyAFileThatHasSettledIsLoaded(t *testing.T) {
 		save("urgent", 0)
 		signals <- syscall.SIGHUP
 		synctest.Wait()
-		if want := []string{"half and half", "bad", "urgent"}; !slices.Equal(seen, want) || loads != 2 || s.Refused() {
-			t.Errorf("tried %q and loaded %d; want %q and 2", seen, loads, want)
+		if want := []string{"half and half", "bad", "urgent"}; !slices.Equal(seen, want) || loads != 3 || s.Refused() {
+			t.Errorf("tried %q and loaded %d; want %q and 3", seen, loads, want)
 		}
 	})
 }

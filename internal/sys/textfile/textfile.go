@@ -2,8 +2,10 @@
 package textfile
 
 import (
+	"bytes"
 	"os"
 
+	"golang.org/x/text/encoding"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 )
@@ -19,4 +21,23 @@ func Read(path string) ([]byte, error) {
 	}
 	text, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), text)
 	return text, err
+}
+
+// NextLine returns what to append to a file that holds saved, to give it one more line of ASCII in its own encoding.
+func NextLine(saved []byte, line string) []byte {
+	format := encoding.Nop
+	switch {
+	case bytes.HasPrefix(saved, []byte("\xff\xfe")):
+		format = unicode.UTF16(unicode.LittleEndian, unicode.IgnoreBOM)
+	case bytes.HasPrefix(saved, []byte("\xfe\xff")):
+		format = unicode.UTF16(unicode.BigEndian, unicode.IgnoreBOM)
+	}
+	encode := func(text string) []byte {
+		encoded, _ := format.NewEncoder().Bytes([]byte(text))
+		return encoded
+	}
+	if len(saved) > 0 && !bytes.HasSuffix(saved, encode("\n")) {
+		line = "\n" + line
+	}
+	return encode(line + "\n")
 }

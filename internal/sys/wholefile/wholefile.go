@@ -1,0 +1,86 @@
+// Package wholefile writes the tools' files so that they stay whole
+// through a second run beside the first, a kill and a full disk.
+package wholefile
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+)
+
+// Create makes a file that appears with all of its content or not at all. It fails with [fs.ErrExist] if the name is taken.
+func Create(path string, mode fs.FileMode, content []byte) error {
+	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".partial-")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(file.Name())
+	_, err = file.Write(content)
+	if err := errors.Join(err, file.Chmod(mode), file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return Publish(file.Name(), path)
+}
+
+// Publish gives a finished file its lasting name, durably. It fails with [fs.ErrExist] if that is taken.
+func Publish(finished, path string) error {
+	err := os.Link(finished, path) // unlike a rename, it replaces nothing
+	if err == nil {
+		err = os.Remove(finished)
+	} else if _, absent := os.Lstat(path); absent == nil {
+		return &fs.PathError{Op: "create", Path: path, Err: syscall.EEXIST}
+	} else {
+		err = os.Rename(finished, path) // the file system has no links
+	}
+	if err != nil {
+		return err
+	}
+	dir, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+// WithLock runs do while no other process has a lock on file.
+func WithLock(file *os.File, do func() error) error {
+	if err := flock(file, syscall.LOCK_EX); err != nil {
+		return err
+	}
+	defer flock(file, syscall.LOCK_UN)
+	return do()
+}
+
+// ErrBusy says that another process has the lock.
+var ErrBusy error = syscall.EWOULDBLOCK
+
+// TryLock locks file until it is closed, or fails with [ErrBusy].
+func TryLock(file *os.File) error { return flock(file, syscall.LOCK_EX|syscall.LOCK_NB) }
+
+func flock(file *os.File, how int) error {
+	for {
+		switch err := syscall.Flock(int(file.Fd()), how); err {
+		case nil:
+			return nil
+		case syscall.EINTR:
+		default:
+			return &fs.PathError{Op: "lock", Path: file.Name(), Err: err}
+		}
+	}
+}
+
+// Append writes data at the end of a regular file, and takes back what it has written if not all fits.
+// The caller has the lock.
+func Append(file *os.File, data []byte) error {
+	size, err := file.Seek(0, io.SeekEnd)
+	if err != nil {
+		return err
+	}
+	if _, err := file.Write(data); err != nil {
+		return errors.Join(err, file.Truncate(size))
+	}
+	return nil
+}
