@@ -214,7 +214,7 @@ func planRecovery(m *cluster.Map, o placement.Outage) Recovery {
 	if o.MayServeUnseen() {
 		r.Node, r.Index, r.Lossless = "", 0, false
 	} else if r.Lossless {
-		r.Vouched = placement.Names(m, o.With(placement.Restarted))
+		r.Vouched = placement.Names(m, o.ToVouch)
 	} else if o.Remedy == placement.AcceptLoss {
 		r.Missing, r.Retired = placement.Names(m, o.With(placement.Down)), o.File != "" && !o.Generation.Unfinished()
 		for _, node := range o.Silent {
@@ -227,9 +227,9 @@ func planRecovery(m *cluster.Map, o placement.Outage) Recovery {
 	return r
 }
 
-// recoverWithoutLoss vouches for the restarted voters, which then hold an ordinary election.
+// recoverWithoutLoss vouches for the restarted members, which then hold an ordinary election.
 func (rc *recoverer) recoverWithoutLoss(ctx context.Context, o placement.Outage) error {
-	_, errs := each(o.With(placement.Restarted), func(x placement.Voter) (none, error) {
+	_, errs := each(o.ToVouch, func(x placement.Voter) (none, error) {
 		return none{}, rc.tell(ctx, x.Node, "vouch", vouchCall{o.Group, x.Doubt.Nonce})
 	})
 	if err := cmp.Or(errs...); err != nil {
