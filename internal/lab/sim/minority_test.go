@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/tallyhoe/verdict/internal/core/rejoin"
+	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
@@ -77,4 +78,54 @@ func TestAVoterThatHasLostItsMarkStillCatchesAFolderThatHasRunElsewhere(t *testi
 			})
 		})
 	}
+}
+
+func TestTwoVotersWithALearnerServeThroughARestart(t *testing.T) {
+	tellWithMarks(t, 2, func(s *stage) {
+		s.alter(command.AddLearner, s.outsider)
+		for _, n := range []*node{s.a, s.leader} {
+			s.moment()
+			s.restartTogether(n)
+			s.commit(s.outsider)
+		}
+	})
+}
+
+// The original and the leader know of two voters and a learner. The copy has run with them.
+func TestOneOfTwoVotersCatchesAFolderThatHasRunElsewhere(t *testing.T) {
+	tellWithMarks(t, 2, func(s *stage) {
+		s.alter(command.AddLearner, s.outsider)
+		s.moment()
+		s.a.crash(false)
+		s.a.copyDisk()
+		s.a.changePlace()
+		s.start(s.a)
+		s.vouchUntilWhole()
+		s.commit(s.leader)
+		s.a.crash(false)
+		s.a.copyDisk()
+		s.a.changePlace()
+		s.a.rollBack(s.a.copies[0])
+		s.start(s.a)
+		s.noSuccessor()
+		s.must(!s.a.replica(0).Trusted, "the original does not rejoin")
+
+		s.a.crash(false)
+		s.a.changePlace()
+		s.a.rollBack(s.a.copies[1])
+		s.a.forgetful = false
+		s.start(s.a)
+		s.vouchUntilWhole()
+	})
+}
+
+func TestABareMajorityServesThroughAReboot(t *testing.T) {
+	tellWithMarksAt(mark.OpenBug(t, "K18", "expected that a rejoins"), cluster.NewestLevel, 5, func(s *stage) {
+		for _, n := range []*node{s.c, s.d, s.a} {
+			n.crash(true)
+		}
+		s.a.reboot()
+		s.a.start()
+		s.within(3*grace, "a rejoins", func() bool { return s.a.replica(0).Trusted })
+	})
 }

@@ -3,6 +3,7 @@ package sim
 import (
 	"testing"
 
+	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
@@ -14,22 +15,7 @@ func TestAWriteWaitsAmongVotersThatHaveMissedAChangeOfMembers(t *testing.T) {
 	for name, spoil := range map[string]func(*node){"empty": (*node).wipe, "old copy": (*node).restartFromCopy} {
 		t.Run(name, func(t *testing.T) {
 			tellTimes(t, 1, 5, func(s *stage) {
-				s.expect(s.req(s.leader, s.change(0, command.AddLearner, s.outsider)), outcome.Committed)
-				s.pass(grace)
-				s.c.copyDisk()
-				firstCut := s.isolate(s.a, s.b)
-				s.pass(timeout)
-				s.expect(s.req(s.leader, s.change(0, command.Promote, s.outsider)), outcome.Committed)
-				s.pass(timeout)
-				s.expect(s.req(s.leader, s.change(0, command.Remove, s.a)), outcome.Committed)
-				s.pass(timeout)
-
-				s.c.crash(true)
-				spoil(s.c)
-				s.b.crash(true)
-				secondCut := s.isolate(s.a, s.b, s.c)
-				firstCut()
-				s.start(s.b, s.c)
+				secondCut := s.gatherOutdatedVoters(spoil)
 				j := s.incr(0)
 				write := s.req(s.a, j)
 				write.outdatedNode = true
@@ -45,4 +31,34 @@ func TestAWriteWaitsAmongVotersThatHaveMissedAChangeOfMembers(t *testing.T) {
 			})
 		})
 	}
+}
+
+func (s *stage) gatherOutdatedVoters(spoil func(*node)) (mend func()) {
+	s.expect(s.req(s.leader, s.change(0, command.AddLearner, s.outsider)), outcome.Committed)
+	s.pass(grace)
+	s.c.copyDisk()
+	firstCut := s.isolate(s.a, s.b)
+	s.pass(timeout)
+	s.expect(s.req(s.leader, s.change(0, command.Promote, s.outsider)), outcome.Committed)
+	s.pass(timeout)
+	s.expect(s.req(s.leader, s.change(0, command.Remove, s.a)), outcome.Committed)
+	s.pass(timeout)
+
+	s.c.crash(true)
+	spoil(s.c)
+	s.b.crash(true)
+	secondCut := s.isolate(s.a, s.b, s.c)
+	firstCut()
+	s.start(s.b, s.c)
+	return secondCut
+}
+
+func TestANodeAmongOutdatedVotersSaysUnknown(t *testing.T) {
+	tellTimes(mark.OpenBug(t, "K19", "expected that the cut-off node answers"), 1, 5, func(s *stage) {
+		s.gatherOutdatedVoters((*node).restartFromCopy)
+		write := s.req(s.a, s.incr(0))
+		write.outdatedNode = true
+		s.within(3*grace, "the cut-off node answers", write.answered)
+		s.expect(write, outcome.Unknown)
+	})
 }

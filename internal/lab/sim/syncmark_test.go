@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/command"
 )
@@ -35,7 +36,7 @@ func tellWithMarks(t *testing.T, replicas int, story func(*stage)) {
 	t.Run("own fences", func(t *testing.T) { tellWithMarksAt(t, cluster.OwnFenceLevel, replicas, story) })
 }
 
-func tellWithMarksAt(t *testing.T, level cluster.Level, replicas int, story func(*stage)) {
+func tellWithMarksAt(t mark.Test, level cluster.Level, replicas int, story func(*stage)) {
 	tellFromFounding(t, 10, replicas, replicas+1, func(s *stage) {
 		s.syncMarks, s.level = true, level
 		s.publish(1)
@@ -89,6 +90,36 @@ func TestTwoFoldersThatHaveRunElsewhereTogetherWaitForTheOthers(t *testing.T) {
 		s.start(s.a, s.b, s.c)
 		s.pass(3 * grace)
 		s.must(s.group.term == term, "the three elect nobody")
+	})
+}
+
+// The originals and c are four starts with proofs. Only the old leader knows better, and it answers within the grace period.
+func TestThreeFoldersThatHaveRunElsewhereWaitForTheGracePeriod(t *testing.T) {
+	tellWithMarks(t, 5, func(s *stage) {
+		moved := []*node{s.a, s.b, s.d}
+		s.c.crash(true)
+		for _, n := range moved {
+			n.crash(false)
+			n.copyDisk()
+			n.changePlace()
+		}
+		s.start(moved...)
+		s.pass(grace + 2*timeout)
+		s.commit(s.leader)
+		mend := s.isolate(s.leader)
+		for _, n := range moved {
+			n.crash(false)
+			n.changePlace()
+			n.rollBack(n.copies[0])
+		}
+		term := s.group.term
+		s.start(s.a, s.b, s.c, s.d)
+		s.pass(grace - timeout)
+		mend()
+		s.noSuccessor()
+		s.must(s.group.term == term, "the four elect nobody")
+		s.recover(s.group, s.leader) // a majority has forgotten
+		s.pass(6 * timeout)
 	})
 }
 

@@ -1,0 +1,23 @@
+# K18. A bare majority waits for an operator after a reboot, or after two restarts together
+
+**Open.** No fix is possible that keeps the promises about disks.
+
+**Who found it.** The model that built [the rule](../147-the-audit-of-the-new-features.md).
+
+**How it shows.** Two of five nodes are down. A third machine reboots, or two of the three processes restart together. The three reach each other, and serve nothing until a fourth is back, or until `recover --yes`.
+
+**Cause.** Each case has a twin, in which the three have the same disks, marks and messages, and serving loses an acknowledged write.
+
+| Case | Twin |
+|---|---|
+| A reboots | B and C were cut off for a moment. A, D and E committed a write. D and E died, and A came back on a copy from before. That is one lost disk, which must be safe. |
+| A and B restart together | C was cut off. Copies of the two folders ran on other machines, and committed a write with D and E. Then the originals started beside their marks. |
+
+**What was tried.** The second case did once serve after the grace period, and the audit lost writes by it that 7ce2934a keeps. The planted bug "two proofs end the wait for the others" shows that again, and "a sync mark outlasts its boot" stands for the first.
+Only something outside the folder that outlasts a boot and cannot be copied, such as a counter in hardware, could tell a reboot from its twin.
+
+The cases that had no such twin are mended: [another member's start](consensus-3-one-start-ended-anothers-proof.md), voters that had given up their trust, and [groups of two](tools-5-two-voters-and-a-learner-took-no-proof.md).
+
+**Tests.** TestRecoverHelpsAfterTwoProcessesOfABareMajorityRestartTogether now checks on real processes that `status` fails, and that one `recover --yes` loses nothing.
+
+**Expected to fail:** TestABareMajorityServesThroughAReboot
