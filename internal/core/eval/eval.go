@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/tallyhoe/verdict/internal/core/kv"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/effect"
 	"github.com/tallyhoe/verdict/internal/model/room"
@@ -22,8 +23,18 @@ type Evaluator struct {
 // Run evaluates a valid Txn, General, Multi or Watch. A write that fails has no effects. What Run returns
 // may point into w but not into the view, and is good until the Evaluator is used again.
 func (e *Evaluator) Run(view kv.View, w command.Write) (effect.List, value.Value) {
+	return e.run(view, w, false)
+}
+
+// RunWithinLimit is Run, but w fails past [MaxWork] also in an entry whose level has no such limit.
+func (e *Evaluator) RunWithinLimit(view kv.View, w command.Write) (effect.List, value.Value) {
+	return e.run(view, w, true)
+}
+
+func (e *Evaluator) run(view kv.View, w command.Write, limited bool) (effect.List, value.Value) {
 	t := &e.tx
 	t.begin(view, 0)
+	t.limited = limited || t.rules.Level >= cluster.MeterLevel
 	var v value.Value
 	switch w.Kind() {
 	case command.Multi:
@@ -34,9 +45,13 @@ func (e *Evaluator) Run(view kv.View, w command.Write) (effect.List, value.Value
 	default:
 		v = e.keep(t.Write(w))
 	}
-	if t.rules.Full && !v.Failed() && v.Kind != value.OldArray && t.grows() {
+	switch {
+	case t.stopped():
+		v = errTooMuchWork
+	case t.rules.Full && !v.Failed() && v.Kind != value.OldArray && t.grows():
 		v = t.outOfMemory()
 	}
+	t.replied = len(v.Body)
 	if v.Failed() {
 		return nil, v
 	}
@@ -150,6 +165,7 @@ func (t *Tx) call(c command.Call) value.Value {
 	if f.run == nil {
 		panic(unknown("command", c.Number()))
 	}
+	t.charge(keyWork)
 	effects, words := len(t.effects), len(t.words)
 	t.words = c.AppendWords(append(t.words, f.name))
 	v := f.run(t, t.words[words:len(t.words):len(t.words)])

@@ -11,6 +11,7 @@ func (e *Evaluator) multi(w command.Write) value.Value {
 	t := &e.tx
 	guards, queue := w.Multi()
 	for key, token := range guards.All() {
+		t.charge(keyWork)
 		if !t.unchangedSince(key, token) {
 			return value.Of(value.NilArray)
 		}
@@ -18,6 +19,7 @@ func (e *Evaluator) multi(w command.Write) value.Value {
 	if t.rules.Level == 0 {
 		return e.oldMulti(queue)
 	}
+	dropped := 0
 	for q := range queue.All() {
 		var v value.Value
 		switch {
@@ -28,7 +30,14 @@ func (e *Evaluator) multi(w command.Write) value.Value {
 		default:
 			v = value.FromLine(q.Reply)
 		}
+		if t.stopped() {
+			return errTooMuchWork
+		}
 		e.reply = v.Append(e.reply)
+		if t.exceeded() {
+			t.dropOverwritten(dropped)
+			dropped = len(t.effects)
+		}
 		if v.Kind == value.ReplyTooLarge || len(e.reply) > command.MaxResponse {
 			return value.Of(value.ReplyTooLarge)
 		}
@@ -41,6 +50,10 @@ func (e *Evaluator) multi(w command.Write) value.Value {
 func (t *Tx) watch(w command.Write) value.Value {
 	t.add(effect.Effect{Kind: effect.TakeToken})
 	for key := range w.Watched() {
+		t.charge(keyWork)
+		if t.stopped() {
+			return errTooMuchWork
+		}
 		if !t.original(key).Present() {
 			t.add(effect.Effect{Kind: effect.WatchAbsent, Key: key})
 		}

@@ -26,21 +26,31 @@ func numberIn(k kv.Key) []byte {
 }
 
 // floatText writes f as Redis does: to 17 decimal places, without an exponent or trailing zeros.
-func floatText(f *big.Float) []byte {
+func (t *Tx) floatText(f *big.Float) []byte {
 	const belowLastPlace = -64
 	if f.MantExp(nil) < belowLastPlace { // whose thousands of digits would take long to work out
 		return []byte("0")
 	}
 	text := bytes.TrimSuffix(bytes.TrimRight(f.Append(nil, 'f', 17), "0"), []byte("."))
+	t.charge(digitWork * len(text))
 	if string(text) == "-0" {
 		return text[1:]
 	}
 	return text
 }
 
+// chargeForNumbers charges for reading k's value and the words as floats.
+func (t *Tx) chargeForNumbers(k kv.Key, words [][]byte) {
+	t.charge(digitWork * min(len(k.Value), syntax.MaxFloatText))
+	for _, word := range words {
+		t.charge(digitWork * min(len(word), syntax.MaxFloatText))
+	}
+}
+
 // INCRBYFLOAT key x
 func incrByFloat(t *Tx, args [][]byte) value.Value {
 	k := t.Get(args[1])
+	t.chargeForNumbers(k, args[2:])
 	old, badOld := syntax.ParseFloat(numberIn(k))
 	by, badBy := syntax.ParseFloat(args[2])
 	switch {
@@ -55,7 +65,7 @@ func incrByFloat(t *Tx, args [][]byte) value.Value {
 	if sum.MantExp(nil) > syntax.MaxExponent {
 		return errNotFinite
 	}
-	k.Value = floatText(sum)
+	k.Value = t.floatText(sum)
 	t.Put(args[1], k)
 	return value.BytesOf(k.Value)
 }
@@ -64,6 +74,7 @@ func incrByFloat(t *Tx, args [][]byte) value.Value {
 func incrEx(t *Tx, args [][]byte) value.Value {
 	o, _ := syntax.ParseIncrEx(args)
 	k := t.Get(args[1])
+	t.chargeForNumbers(k, args[2:])
 	if k.Type != effect.String {
 		return value.Of(value.WrongType)
 	}
@@ -77,25 +88,25 @@ func incrEx(t *Tx, args [][]byte) value.Value {
 	}
 	if bound == o.Lower || sum.Cmp(o.Upper) > 0 {
 		if !o.Saturate {
-			return value.ArrayOf(numberReply(old, o.Float), numberReply(new(big.Float), o.Float))
+			return value.ArrayOf(t.numberReply(old, o.Float), t.numberReply(new(big.Float), o.Float))
 		}
 		sum = bound
 	}
-	added := numberReply(old.Sub(sum, old), o.Float)
+	added := t.numberReply(old.Sub(sum, old), o.Float)
 	if added.Failed() {
 		return added
 	}
-	k.Value = floatText(sum)
+	k.Value = t.floatText(sum)
 	if !o.ENX || k.Deadline == 0 {
 		k.Deadline = t.deadlineOf(o.Lifetime, k.Deadline)
 	}
 	t.Put(args[1], k)
-	return value.ArrayOf(numberReply(sum, o.Float), added)
+	return value.ArrayOf(t.numberReply(sum, o.Float), added)
 }
 
-func numberReply(f *big.Float, float bool) value.Value {
+func (t *Tx) numberReply(f *big.Float, float bool) value.Value {
 	if float {
-		return value.BytesOf(floatText(f))
+		return value.BytesOf(t.floatText(f))
 	}
 	n, accuracy := f.Int64()
 	if accuracy != big.Exact {

@@ -1,8 +1,6 @@
 package eval
 
 import (
-	"slices"
-
 	"github.com/tallyhoe/verdict/internal/core/kv"
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/effect"
@@ -57,28 +55,23 @@ func (t *Tx) hold(p pool, token []byte) kv.Key {
 	return t.get(t.holdKey(p.ID, token))
 }
 
-// A heldChange is by how much a Tx has changed a pool's held units, once it has so many effects.
+// A heldChange is what the last of so many effects has added to a pool's held units.
 type heldChange struct {
 	effects int
 	pool    uint64
-	total   int64
-}
-
-func (d *draft) heldChange(pool uint64) int64 {
-	for _, c := range slices.Backward(d.heldChanges) {
-		if c.pool == pool {
-			return c.total
-		}
-	}
-	return 0
+	units   int64
 }
 
 // changeHeld is told what the last effect has added to a pool's held units.
 func (d *draft) changeHeld(pool uint64, units int64) {
-	d.heldChanges = append(d.heldChanges, heldChange{len(d.effects), pool, d.heldChange(pool) + units})
+	if d.heldByPool == nil {
+		d.heldByPool = map[uint64]int64{}
+	}
+	d.heldChanges = append(d.heldChanges, heldChange{len(d.effects), pool, units})
+	d.heldByPool[pool] += units
 }
 
-func (d *draft) held(pool uint64) int64 { return d.view.Held(pool) + d.heldChange(pool) }
+func (d *draft) held(pool uint64) int64 { return d.view.Held(pool) + d.heldByPool[pool] }
 
 // reserve performs a Reserve step.
 func (t *Tx) reserve(step command.Step) (int64, value.Kind) {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/core/lua"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/effect"
 	"github.com/tallyhoe/verdict/internal/model/syntax"
 	"github.com/tallyhoe/verdict/internal/model/value"
 )
@@ -61,6 +62,9 @@ func (h *scriptHost) Call(args [][]byte) (value.Value, lua.Cost) {
 	cost := lua.Cost{Steps: h.steps}
 	for _, e := range h.tx.effects[before:] {
 		cost.Steps += effectSteps
+		if e.Kind == effect.Patch { // which counts as a Put of the whole value
+			e.Value = h.tx.Get(e.Key).Value
+		}
 		cost.Written += effectOverhead + len(e.Key) + len(e.Value)
 	}
 	return reply, cost

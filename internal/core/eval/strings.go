@@ -143,6 +143,9 @@ func getRange(t *Tx, args [][]byte) value.Value {
 	return value.BytesOf(k.Value[start : end+1])
 }
 
+// maxRewritten is the longest value that SETRANGE puts anew. A leader can log such an effect.
+const maxRewritten = 256
+
 // SETRANGE key offset value
 func setRange(t *Tx, args [][]byte) value.Value {
 	offset, _ := syntax.ParseOffset(args)
@@ -155,9 +158,14 @@ func setRange(t *Tx, args [][]byte) value.Value {
 	case offset > int64(command.MaxValue-len(part)):
 		return value.Of(value.TooLarge)
 	}
-	changed := make([]byte, max(len(k.Value), int(offset)+len(part)))
+	size := max(len(k.Value), int(offset)+len(part))
+	if len(k.Value) > maxRewritten {
+		t.add(effect.Effect{Kind: effect.Patch, Key: args[1], Offset: uint32(offset), Value: part})
+		return value.Int(int64(size))
+	}
+	changed := make([]byte, size)
 	copy(changed, k.Value)
 	copy(changed[offset:], part)
 	t.Put(args[1], kv.Key{Value: changed, Deadline: k.Deadline})
-	return value.Int(int64(len(changed)))
+	return value.Int(int64(size))
 }

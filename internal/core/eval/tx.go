@@ -1,7 +1,9 @@
 package eval
 
 import (
+	"bytes"
 	"math"
+	"slices"
 
 	"github.com/tallyhoe/verdict/internal/core/kv"
 	"github.com/tallyhoe/verdict/internal/core/lua"
@@ -30,7 +32,7 @@ func (t *Tx) begin(view kv.View, asOf int64) {
 	t.asOf, t.copies = max(asOf, t.rules.Stopwatch), reuse(t.copies)
 }
 
-// Get returns a key, which may be absent. Its value must not be modified, and is good until the whole command ends.
+// Get returns a key, which may be absent. Its value must not be modified, and is good until the function returns.
 func (t *Tx) Get(key []byte) kv.Key { return t.get(key) }
 
 // Time returns group time, in Unix milliseconds.
@@ -86,6 +88,9 @@ func (t *Tx) change(e effect.Effect) (present bool) {
 func (t *Tx) due(deadline int64) bool { return deadline != 0 && deadline <= t.rules.Stopwatch }
 
 func (t *Tx) copy(b []byte) []byte {
+	if len(b) > command.MaxKey { // so that it can be freed by itself
+		return slices.Clip(bytes.Clone(b))
+	}
 	if len(b) > cap(t.copies)-len(t.copies) { // earlier copies stay where they are
 		t.copies = make([]byte, 0, max(len(b), min(2*cap(t.copies), maxReused), 512))
 	}
@@ -102,10 +107,12 @@ func (t *Tx) items(q command.Query) command.Items {
 	}
 	t.fetched = reuse(t.fetched)
 	for key := range q.Keys() {
+		t.charge(keyWork)
 		t.fetched = t.fetched.With(t.get(key).Item(t.asOf, next, q.Kind() == command.Values))
 		if len(t.fetched) > command.MaxResponse {
 			break
 		}
 	}
+	t.charge(keptWork * len(t.fetched))
 	return t.fetched
 }

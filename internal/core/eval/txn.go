@@ -29,6 +29,9 @@ func (t *Tx) txn(w command.Write) value.Value {
 			continue
 		}
 		n, failure := t.perform(step)
+		if t.stopped() {
+			return errTooMuchWork
+		}
 		if failure != 0 {
 			t.undo(before)
 			return value.Of(failure)
@@ -63,6 +66,7 @@ func lost(w command.Write) value.Value {
 func (t *Tx) check(w command.Write) (holds bool, failure value.Kind) {
 	holds = true
 	for step := range w.Steps() {
+		t.charge(keyWork)
 		if !step.Op.Known() {
 			panic(unknown("operation", uint8(step.Op)))
 		}

@@ -79,6 +79,11 @@ func (f *Feed) Record(at outcome.Position, what effect.Kind, key []byte, k kv.Ke
 	if at.Index < f.head.Index {
 		return
 	}
+	if f.floor.Index == at.Index && f.floor.Skip > 0 { // the entry is too large to be read, so copying more of it is no use
+		f.Restart(After(at.Index))
+		f.trimmed = true
+		return
+	}
 	f.Reach(Position{Index: at.Index})
 	kind, value := Set, k.Value
 	switch what {

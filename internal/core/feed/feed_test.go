@@ -96,3 +96,32 @@ func TestABusyFeedTakesTheRoomOfAnIdleOne(t *testing.T) {
 		t.Errorf("%d bytes were not given back", used)
 	}
 }
+
+// A countingMemory adds up the bytes that it gives out.
+type countingMemory struct{ bytes int }
+
+func (m *countingMemory) Alloc(n int) []byte {
+	m.bytes += n
+	return make([]byte, n)
+}
+
+func (*countingMemory) Free([]byte) {}
+
+func TestAFeedCopiesNoMoreOfAnEntryThanItCanHold(t *testing.T) {
+	const size = 1 << 20
+	var mem countingMemory
+	f, k := New(newBudget(size, 1), &mem, After(0)), kv.Key{Version: 1, Value: make([]byte, size/16)}
+	for range 1000 {
+		f.Record(outcome.Position{Index: 1}, effect.SetDeadline, []byte("{0}k"), k)
+	}
+	f.Record(outcome.Position{Index: 2}, effect.Put, []byte("{0}k"), kv.Key{Version: 2})
+	if mem.bytes > 2*size {
+		t.Errorf("it took %d bytes in all", mem.bytes)
+	}
+	if _, trimmed := readAll(f, Position{1, 999}, 10, size); !trimmed {
+		t.Error("a reader in that entry is not told of the gap")
+	}
+	if got, _ := readAll(f, After(1), 10, size); !slices.Equal(got, []uint64{2}) {
+		t.Errorf("a reader after it gets %v", got)
+	}
+}

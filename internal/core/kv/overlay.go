@@ -100,6 +100,11 @@ func (o *Overlay) Admit(id outcome.ID) bool {
 	return o.young.addID(id, h)
 }
 
+// MayRefuse reports whether a write under id could be refused for lack of room.
+func (o *Overlay) MayRefuse(id outcome.ID) bool {
+	return o.rules.Short.Has(room.Outcomes|room.Reserve|room.Brief) || o.state.MayRefuse(id)
+}
+
 // Do is [State.Do]. It keeps the effect's value until the State has applied the entry.
 func (o *Overlay) Do(e *effect.Effect) {
 	if e.Kind.TakesVersion() {
@@ -113,7 +118,7 @@ func (o *Overlay) Do(e *effect.Effect) {
 		if effect.Reserved(e.Key) {
 			o.noteHold(e)
 		}
-	case effect.Append, effect.SetDeadline:
+	case effect.Append, effect.SetDeadline, effect.Patch:
 		k = o.Get(e.Key)
 		o.young.copied += len(k.Value)
 		if o.young.copied > maxCopied {
@@ -155,16 +160,16 @@ func (o *Overlay) Rules() Rules { return o.rules }
 // ReopenedVersion implements [View].
 func (o *Overlay) ReopenedVersion() uint64 { return o.state.ReopenedVersion() }
 
-// LastCreation implements [View], and gives up.
-func (o *Overlay) LastCreation([]byte) (bucket int, version uint64) {
+// LastCreation implements [View]. It gives up, and knows only what the State has applied.
+func (o *Overlay) LastCreation(key []byte) (bucket int, version uint64) {
 	o.GiveUp()
-	return 0, 0
+	return o.state.LastCreation(key)
 }
 
-// AbsentSince implements [View], and gives up.
-func (o *Overlay) AbsentSince([]byte) uint64 {
+// AbsentSince implements [View], like LastCreation.
+func (o *Overlay) AbsentSince(key []byte) uint64 {
 	o.GiveUp()
-	return 0
+	return o.state.AbsentSince(key)
 }
 
 // LargeResponses implements [View], and gives up.

@@ -80,20 +80,27 @@ func (k Key) Item(asOf int64, next uint64, withValue bool) command.Item {
 	return it
 }
 
-// After returns k as e leaves it, if e takes the given version. An Append uses the spare capacity of k's value,
-// which only an earlier Append can have left.
+// After returns k as e leaves it, if e takes the given version. An Append or a Patch writes to the memory of k's value.
 func (k Key) After(e effect.Effect, version uint64) Key {
 	switch e.Kind {
 	case effect.Put:
 		return Key{Value: slices.Clip(e.Value), Version: version, Deadline: e.Deadline, Type: e.Type}
 	case effect.Append:
 		k.Value, k.Version = append(k.Value, e.Value...), version
+	case effect.Patch:
+		k.Value, k.Version = append(k.Value, padding(k.Value, &e)...), version
+		copy(k.Value[e.Offset:], e.Value)
 	case effect.SetDeadline:
 		k.Deadline, k.Version = e.Deadline, version
 	case effect.Delete:
 		return Key{}
 	}
 	return k
+}
+
+// padding returns the zeros by which the Patch e lengthens a value.
+func padding(value []byte, e *effect.Effect) []byte {
+	return make([]byte, max(int(e.Offset)+len(e.Value)-len(value), 0))
 }
 
 var _ View = (*State)(nil)

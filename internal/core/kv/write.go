@@ -44,6 +44,9 @@ func (s *State) Do(e *effect.Effect) {
 		s.keys.write(&p, e.Key, &edit{tail: e.Value, deadline: e.Deadline, of: e.Type})
 	case e.Kind == effect.Append && p.live != nil:
 		s.keys.write(&p, e.Key, &edit{keep: len(p.value()), tail: e.Value, deadline: p.live.deadline(), of: p.live.keyType()})
+	case e.Kind == effect.Patch && p.live != nil:
+		s.keys.write(&p, e.Key, &edit{keep: len(p.value()), tail: padding(p.value(), e), deadline: p.live.deadline(), of: p.live.keyType()})
+		copy(s.keys.live(e.Key, s.stopwatch).value()[e.Offset:], e.Value)
 	case e.Kind == effect.SetDeadline && p.live != nil:
 		s.keys.write(&p, e.Key, &edit{keep: len(p.value()), deadline: e.Deadline, of: p.live.keyType()})
 	case e.Kind == effect.Delete && p.live != nil:

@@ -10,7 +10,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/core/eval"
 	"github.com/tallyhoe/verdict/internal/core/kv"
-	"github.com/tallyhoe/verdict/internal/core/lua"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/effect"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
@@ -25,21 +25,22 @@ import (
 //
 //  1. The overlay is the result of the log up to through, if it is sure. If not it is an estimate, and writes go whole.
 //  2. An unsure overlay is built again once the state has applied all that it held when that was found.
-//  3. The unapplied entries make the state grow by at most maxSurplus more than their own size, and by one write.
-//  4. Their scripts took about as many steps as one may, at most, and those of one write more.
+//  3. The unapplied entries hold at most maxLoad of work, and one write more. Work that is only estimated counts as the most that it could be.
+//  4. That holds for the parts of a sequence too. Those beyond it are left out, and their origin sends them again.
 type Forecast struct {
 	overlay kv.Overlay
 	built   bool
 	through uint64
 	retry   uint64 // the index of rule 2, or 0 while the overlay is sure
 
-	surpluses []surplus // of unapplied entries, in order
-	surplus   int       // their sum
+	loads []load // of unapplied entries, in order
+	load  int64  // their sum
 
 	eval    eval.Evaluator
 	effects effect.List
 	room    int  // the least that the current entry's reads may yet yield
 	inParts bool // of a sequence
+	inLog   bool // the current entry is, so it cannot be changed
 
 	// Resting says that the node has lately run long scripts. Decide then stops before a script, unless the group's last was short.
 	Resting      bool
@@ -48,17 +49,15 @@ type Forecast struct {
 	permit       permit
 }
 
-// A surplus is the bytes by which an entry's effects and replies exceed its commands. A step of a script counts as stepWeight.
-type surplus struct {
+// A load is the work of an entry, as package eval counts it, with that of its scripts.
+type load struct {
 	index uint64
-	bytes int
+	work  int64
 }
 
-// A command of 50 bytes can store a reply of a megabyte. A shortage of memory stops only the entries
-// that are stamped after it is noticed, so the leader keeps those before it small.
-const maxSurplus = 16 << 20
-
-const stepWeight = maxSurplus / lua.MaxSteps
+// A command of 50 bytes can store a megabyte. A shortage of memory stops only the entries
+// that are stamped after it is noticed, so the leader keeps those before it small: this is 16 MiB.
+const maxLoad = eval.MaxWork / 2
 
 // A Log gives the entries that are not applied yet. Their data must not change.
 type Log interface {
@@ -74,11 +73,9 @@ const maxGrowth = 128
 func (f *Forecast) Decide(m *Machine, log Log, index uint64, e, buf Entry) (out Entry, writes int) {
 	f.work = Work{}
 	f.catchUp(m, log, index-1)
-	if f.surplus > maxSurplus {
-		return buf, 0
-	}
+	level := e.Stamp().Level
 	for _, w := range e.Writes() {
-		if f.mustRest(w) {
+		if f.mustWait(w, level) {
 			return buf, 0
 		}
 		break
@@ -88,7 +85,7 @@ func (f *Forecast) Decide(m *Machine, log Log, index uint64, e, buf Entry) (out 
 	defer f.permit.end()
 	out = append(slices.Grow(buf[:0], len(e)+len(e)/8), e.header()...)
 	for id, w := range m.prefetched(e) {
-		if f.mustRest(w) {
+		if f.mustWait(w, level) {
 			break
 		}
 		out = f.appendWrite(out, id, w)
@@ -98,9 +95,6 @@ func (f *Forecast) Decide(m *Machine, log Log, index uint64, e, buf Entry) (out 
 			return buf, 0
 		}
 		writes++
-		if f.surplus > maxSurplus {
-			break
-		}
 	}
 	f.noteDoubt(index)
 	if len(e) >= largeEntry {
@@ -110,17 +104,23 @@ func (f *Forecast) Decide(m *Machine, log Log, index uint64, e, buf Entry) (out 
 	return out, writes
 }
 
+// mustWait reports whether w is for a later entry.
+func (f *Forecast) mustWait(w command.Write, level cluster.Level) bool {
+	// Below that level no replica would stop such a transaction, so it is tried on the very state that it will meet.
+	alone := level < cluster.MeterLevel && w.Kind() == command.Multi && eval.UnforeseenWork(w) > maxLoad
+	return f.load > maxLoad || alone && f.load > 0 || f.mustRest(w)
+}
+
 // appendWrite appends w to an entry as the log is to hold it. It leaves out a write that surely would not be executed, such as a resend.
 func (f *Forecast) appendWrite(e Entry, id outcome.ID, w command.Write) Entry {
-	switch {
-	case f.overlay.Admit(id):
-		e = e.With(id, nil)
-		start := len(e)
-		e, _ = f.admitted(e, id, w)
-		binary.LittleEndian.PutUint32(e[start-4:], uint32(len(e)-start))
-	case !f.overlay.Sure():
-		e = e.With(id, w)
+	admitted := f.overlay.Admit(id)
+	if !admitted && f.overlay.Sure() {
+		return e
 	}
+	e = e.With(id, nil)
+	start := len(e)
+	e, _ = f.write(e, id, w, admitted)
+	binary.LittleEndian.PutUint32(e[start-4:], uint32(len(e)-start))
 	return e
 }
 
@@ -132,8 +132,9 @@ func (f *Forecast) Applied(index uint64) {
 	if f.built {
 		f.overlay.Applied(index)
 	}
-	for len(f.surpluses) > 0 && f.surpluses[0].index <= index {
-		f.surplus, f.surpluses = f.surplus-f.surpluses[0].bytes, f.surpluses[1:]
+	for len(f.loads) > 0 && f.loads[0].index <= index {
+		f.load -= f.loads[0].work
+		f.loads = slices.Delete(f.loads, 0, 1)
 	}
 }
 
@@ -142,18 +143,20 @@ func (f *Forecast) catchUp(m *Machine, log Log, last uint64) {
 	applied := m.Applied.Index
 	if !f.built || f.through < applied || f.retry != 0 && f.retry <= applied {
 		f.overlay.Reset(m.KV)
-		f.built, f.through, f.retry, f.surpluses, f.surplus = true, applied, 0, nil, 0
+		f.built, f.through, f.retry, f.loads, f.load = true, applied, 0, nil, 0
 	}
 	f.Applied(applied)
+	f.inLog = true
 	for index := f.through + 1; index <= last; index++ {
 		if e := Contents(log.Entry(index)); len(e) > 0 {
 			f.begin(index, e)
 			for id, w := range e.Writes() {
-				f.write(nil, id, w)
+				f.write(nil, id, w, f.overlay.Admit(id))
 			}
 		}
 	}
-	f.through = last
+	f.through, f.inLog = last, false
+	f.noteDoubt(last)
 }
 
 func (f *Forecast) begin(index uint64, e Entry) {
@@ -167,58 +170,61 @@ func (f *Forecast) noteDoubt(index uint64) {
 	}
 }
 
-// noteSurplus adds to the current entry's.
-func (f *Forecast) noteSurplus(bytes int) {
-	if n := len(f.surpluses); n == 0 || f.surpluses[n-1].index != f.through {
-		f.surpluses = append(f.surpluses, surplus{index: f.through})
+// charge adds to the current entry's load.
+func (f *Forecast) charge(work int64) {
+	if n := len(f.loads); n == 0 || f.loads[n-1].index != f.through {
+		f.loads = append(f.loads, load{index: f.through})
 	}
-	f.surpluses[len(f.surpluses)-1].bytes += bytes
-	f.surplus += bytes
+	f.loads[len(f.loads)-1].work += work
+	f.load += work
 }
 
-// write takes in a write, and appends it as the log is to hold it. The overlay keeps parts of what it appends.
-// It also returns the room that the write takes as a part of a sequence, if it is executed.
-func (f *Forecast) write(dst []byte, id outcome.ID, w command.Write) (_ []byte, body int) {
-	if !f.overlay.Admit(id) {
-		return append(dst, w...), 0
-	}
-	return f.admitted(dst, id, w)
-}
-
-// admitted is write for an ID that the overlay has admitted.
-func (f *Forecast) admitted(dst []byte, id outcome.ID, w command.Write) (_ []byte, body int) {
-	switch w.Kind() {
-	case command.Txn, command.General, command.Multi, command.Watch:
-		return f.evaluate(dst, w)
-	case command.Sequence, command.DecidedParts:
+// write takes in a write, given whether the overlay has admitted its ID, and appends it as the log is to hold it. The overlay
+// keeps parts of what it appends. It also returns the room that the write takes as a part of a sequence, if it is executed.
+func (f *Forecast) write(dst []byte, id outcome.ID, w command.Write, admitted bool) (_ []byte, body int) {
+	switch kind := w.Kind(); {
+	case !admitted && f.overlay.Sure(), kind == command.Void, kind == command.Change:
+	case kind == command.Sequence, kind == command.DecidedParts:
 		return f.sequence(dst, id, w), 0
-	case command.Decided:
+	case !admitted:
+		f.charge(eval.UnforeseenWork(w))
+	case kind == command.Decided:
 		body = f.follow(w)
-	case command.Void, command.Change:
+	case f.inLog && f.load > maxLoad+eval.MaxWork: // a leader of an earlier release has logged it
+		f.overlay.GiveUp()
+		f.charge(eval.UnforeseenWork(w))
+	case kind == command.Txn, kind == command.General, kind == command.Multi, kind == command.Watch:
+		return f.evaluate(dst, id, w)
 	default:
 		f.overlay.GiveUp()
 	}
 	return append(dst, w...), body
 }
 
-func (f *Forecast) evaluate(dst []byte, w command.Write) (_ []byte, body int) {
-	effects, reply := f.eval.Run(&f.overlay, w)
-	for i := range effects {
-		if !effects[i].Encodable() {
-			f.overlay.GiveUp()
-		}
-	}
-	growth := decidedSize(effects, reply) - len(w)
-	if growth > maxGrowth {
-		f.noteSurplus(growth)
-	}
+func (f *Forecast) evaluate(dst []byte, id outcome.ID, w command.Write) (_ []byte, body int) {
+	o := &f.overlay
+	effects, reply := f.eval.RunWithinLimit(o, w)
 	scripts := f.eval.Scripts()
 	if scripts.Steps() > 0 {
-		f.lastWasShort = !f.work.add(scripts)
-		f.noteSurplus(stepWeight * scripts.Work())
+		f.lastWasShort = !scripts.Long()
 	}
-	mustBeCounted := f.inParts && scripts.Steps() > 0 // every replica ends a sequence by its scripts' steps
-	if growth > maxGrowth || mustBeCounted || !f.overlay.Sure() {
+	f.work.add(&f.eval)
+	work := f.eval.Work() + stepWork*int64(scripts.Work())
+	if !o.Sure() {
+		work = max(work, eval.UnforeseenWork(w))
+	}
+	f.charge(work)
+
+	unstoppable := f.eval.Exceeded() && o.Rules().Level < cluster.MeterLevel // once it is in the log whole
+	mustBeCounted := f.inParts && scripts.Steps() > 0                        // every replica ends a sequence by its scripts' steps
+	switch {
+	case unstoppable && f.inLog:
+		o.GiveUp()
+		return dst, 0
+	case unstoppable && o.MayRefuse(id): // where its error would have another priority than w
+		return append(dst, w.Cancellation()...), 0
+	case unstoppable:
+	case mustBeCounted || !o.Sure() || !decidable(effects, reply, len(w)+maxGrowth):
 		f.keep(effects)
 		return append(dst, w...), len(reply.Body) + roomOf(scripts)
 	}
@@ -235,7 +241,11 @@ func (f *Forecast) follow(w command.Write) (body int) {
 	encoded, reply := w.Decision()
 	f.effects = encoded.AppendTo(f.effects[:0])
 	for i := range f.effects {
-		f.overlay.Do(&f.effects[i])
+		e := &f.effects[i]
+		f.overlay.Do(e)
+		if f.inLog {
+			f.charge(int64(eval.WorkOf(e, len(f.overlay.Get(e.Key).Value))))
+		}
 	}
 	clear(f.effects)
 	return len(reply.Body)
@@ -249,25 +259,27 @@ func (f *Forecast) keep(effects effect.List) {
 	}
 }
 
-// sequence is write for a sequence. It follows [Machine.perform], and gives up if a part may stop that.
+// sequence is write for a sequence. It leaves out the parts from the one at which [Machine.perform] may stop, or the load is reached.
 func (f *Forecast) sequence(dst []byte, id outcome.ID, w command.Write) []byte {
-	o, stopped := &f.overlay, false
+	o := &f.overlay
 	logged := make([]byte, 0, len(w)) // the writes, in memory that the overlay may keep
 	dst = command.StartDecidedParts(dst, w)
 	f.inParts = true
 	defer func() { f.inParts = false }()
 	for i, p := range w.Parts() {
 		partID := cmp.Or(p.ID, command.PartID(id, i))
-		switch {
-		case stopped:
-		case p.Query != nil:
-			f.read(p.Query)
-		case partID.AheadOf(o.Rules().Time) || p.Write.Kind() == command.General && f.room <= 0:
+		mayStop := p.Write != nil && (partID.AheadOf(o.Rules().Time) || lacksRoom(p.Write, f.room))
+		if !f.inLog && (mayStop || f.load > maxLoad) {
+			break
+		}
+		if mayStop {
 			o.GiveUp()
-			stopped = true
-		default:
+		}
+		if p.Query != nil {
+			f.read(p.Query)
+		} else {
 			start, body := len(logged), 0
-			logged, body = f.write(logged, partID, p.Write)
+			logged, body = f.write(logged, partID, p.Write, o.Admit(partID))
 			p.Write, f.room = logged[start:], f.room-body
 		}
 		dst = p.Append(dst)
@@ -291,11 +303,14 @@ func (f *Forecast) read(q command.Query) {
 	f.room -= size
 }
 
-// decidedSize returns about how long a decided write is.
-func decidedSize(effects effect.List, reply value.Value) int {
+// decidable reports whether the log can hold these effects and this reply, in about so many bytes.
+func decidable(effects effect.List, reply value.Value, most int) bool {
 	size := len(reply.Body)
 	for i := range effects {
+		if !effects[i].Encodable() {
+			return false
+		}
 		size += 8 + len(effects[i].Key) + len(effects[i].Value)
 	}
-	return size
+	return size <= most
 }

@@ -3,6 +3,7 @@ package machine
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -63,18 +64,31 @@ func (tw *twin) propose(e Entry) Entry {
 // One that is executed there shows in the count of outcomes.
 func leftOutLast(e, logged Entry) (_ Entry, kept int) {
 	var ids []outcome.ID
-	for id := range logged.Writes() {
-		ids = append(ids, id)
+	var writes []command.Write
+	for id, w := range logged.Writes() {
+		ids, writes = append(ids, id), append(writes, w)
 	}
 	front, back := Entry(slices.Clone(e.header())), Entry(nil)
 	for id, w := range e.Writes() {
 		if kept < len(ids) && ids[kept] == id {
-			front, kept = front.With(id, w), kept+1
+			front, kept = front.With(id, cutLike(w, writes[kept])), kept+1
 		} else {
 			back = back.With(id, w)
 		}
 	}
 	return append(front, back...), kept
+}
+
+// cutLike returns w, or if the leader has logged only the first parts of that sequence, those parts whole.
+func cutLike(w, logged command.Write) command.Write {
+	if logged.Kind() != command.DecidedParts || len(maps.Collect(logged.Parts())) == int(w.Width())-1 {
+		return w
+	}
+	cut, parts := command.StartDecidedParts(nil, w), maps.Collect(w.Parts())
+	for i := range logged.Parts() {
+		cut = parts[i].Append(cut)
+	}
+	return cut
 }
 
 // apply applies the leader's entries, but for the last so many.

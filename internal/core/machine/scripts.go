@@ -1,20 +1,25 @@
 package machine
 
 import (
+	"github.com/tallyhoe/verdict/internal/core/eval"
 	"github.com/tallyhoe/verdict/internal/core/lua"
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/syntax"
 )
 
-// Work is what scripts have taken in this process.
+// Work is what writes have taken in this process, in the steps of a script.
 type Work struct {
 	Steps int
 	long  bool // that of some write was
 }
 
-func (w *Work) add(b *lua.Budget) (long bool) {
-	w.Steps, w.long = w.Steps+b.Work(), w.long || b.Long()
-	return b.Long()
+// stepWork is what a script's step comes to in the units of [eval.MaxWork].
+const stepWork = 1 << 10
+
+// add counts e's last write.
+func (w *Work) add(e *eval.Evaluator) {
+	w.Steps += e.Scripts().Work() + int(e.Work()/stepWork)
+	w.long = w.long || e.Scripts().Long()
 }
 
 // A Pacer limits the processor time that a node gives to long scripts.
@@ -69,8 +74,7 @@ func (p *permit) end() {
 	*p = permit{pacer: p.pacer}
 }
 
-// roomOf returns what a write's scripts take of the room for an entry's sequences. A leader cannot cut
-// a sequence, so that bounds its time: it ends after a script that has run away.
+// roomOf returns what a write's scripts take of the room for an entry's sequences. So a sequence ends after a script that has run away.
 func roomOf(b *lua.Budget) int { return 3 * b.Steps() }
 
 func hasScript(w command.Write) bool {

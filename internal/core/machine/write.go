@@ -53,7 +53,10 @@ func (m *Machine) write(o *outcome.Outcome, id outcome.ID, w command.Write, offs
 	case command.Txn, command.General, command.Multi, command.Watch:
 		var effects effect.List
 		effects, reply = m.eval.Run(s, w)
-		m.work.add(m.eval.Scripts())
+		m.work.add(&m.eval)
+		if m.eval.Abridged() && len(effects) > 0 && m.Watcher != nil {
+			m.Overrun()
+		}
 		m.do(effects, &o.Position)
 	case command.Decided:
 		var effects effect.Encoded
@@ -80,7 +83,7 @@ func (m *Machine) write(o *outcome.Outcome, id outcome.ID, w command.Write, offs
 // priority may have to run w's scripts, which count even if w is then refused.
 func (m *Machine) priority(w command.Write, version uint64) kv.Priority {
 	p := m.eval.Priority(m.KV, w, version)
-	m.work.add(m.eval.Scripts())
+	m.work.add(&m.eval)
 	m.KV.TakeRoomForItems(roomOf(m.eval.Scripts()))
 	return p
 }
@@ -102,7 +105,9 @@ func (m *Machine) do(effects effect.List, at *outcome.Position) {
 			m.Watcher(*at, e.Kind, e.Key, was)
 		default:
 			m.KV.Do(e)
-			m.Watcher(*at, e.Kind, e.Key, m.KV.Get(e.Key))
+			k := m.KV.Get(e.Key)
+			m.work.Steps += len(k.Value) / stepWork
+			m.Watcher(*at, e.Kind, e.Key, k)
 		}
 	}
 }
@@ -197,6 +202,9 @@ func (m *Machine) Expect(id outcome.ID, w command.Write) {
 	}
 }
 
+// lacksRoom reports whether a sequence ends at the write w, if its entry has so much room left.
+func lacksRoom(w command.Write, room int) bool { return w.Kind() == command.General && room <= 0 }
+
 // perform carries out the sequence w, whose outcome will be at the given position,
 // and returns how many parts it performed. It stops at a read, or a write that may have a long reply or be a script, that has no room. It
 // also stops at an ID that is too far ahead, since that leaves no outcome: were the
@@ -207,7 +215,7 @@ func (m *Machine) perform(id outcome.ID, w command.Write, at outcome.Position) (
 	transcript, room := make(command.Transcript, 0, len(w)), 0
 	for i, p := range w.Parts() {
 		if p.Query == nil {
-			if p.Write.Kind() == command.General && m.KV.RoomForItems() <= 0 {
+			if lacksRoom(p.Write, m.KV.RoomForItems()) {
 				break
 			}
 			o, fresh := m.Write(cmp.Or(p.ID, command.PartID(id, i)), p.Write, at.Offset+1+uint16(i))

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/tallyhoe/verdict/internal/core/eval"
@@ -51,7 +52,7 @@ func (c *referenceLog) performWhole(id outcome.ID, logged command.Write, offset 
 	m.Watcher = func(at outcome.Position, kind effect.Kind, key []byte, k kv.Key) {
 		done[at.Offset] = append(done[at.Offset], describeEffect(effect.Effect{Kind: kind, Key: key, Value: k.Value, Deadline: k.Deadline}))
 	}
-	if o, fresh := m.Write(id, sent[0], offset); fresh {
+	if o, fresh := m.Write(id, c.asFarAs(sent[0], logged), offset); fresh {
 		c.outcomes[id] = o
 		c.performed(id, sent[0])
 	} else { // as for any write, a refusal for lack of room is no outcome; and no part may then be decided
@@ -73,6 +74,20 @@ func (c *referenceLog) performWhole(id outcome.ID, logged command.Write, offset 
 			c.s.fail("decided-as-whole", "the log of group %d gives part %d of %v %+v and %q, where its command has %+v and %q", c.id, i, id, reply.Head, claimed, o, done[at])
 		}
 	}
+}
+
+// asFarAs returns the sequence w, whole, without the last parts if the leader has left those out.
+func (c *referenceLog) asFarAs(w, logged command.Write) command.Write {
+	cut, parts := command.StartDecidedParts(nil, w), maps.Collect(w.Parts())
+	for i := range logged.Parts() {
+		cut = parts[i].Append(cut)
+		delete(parts, i)
+	}
+	if len(parts) == 0 {
+		return w
+	}
+	c.s.mark("log.sequence-cut")
+	return cut
 }
 
 // describeEffect shows what an effect and the key that it leaves have in common.

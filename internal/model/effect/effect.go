@@ -4,10 +4,11 @@ package effect
 
 // An Effect is one change to one key.
 type Effect struct {
-	Kind  Kind
-	Type  Type // Put
-	Key   []byte
-	Value []byte // Put, Append
+	Kind   Kind
+	Type   Type   // Put
+	Offset uint32 // Patch
+	Key    []byte
+	Value  []byte // Put, Append, Patch
 
 	// Deadline is the reading of the group's stopwatch at which the key expires after a Put
 	// or a SetDeadline, or 0 for never. It is after the present reading.
@@ -17,7 +18,7 @@ type Effect struct {
 // Kind is the kind of an Effect.
 type Kind uint8
 
-// The kinds of Effect. Append, SetDeadline and Delete need a key that is present.
+// The kinds of Effect. See [Kind.NeedsKey].
 const (
 	Put         Kind = iota + 1 // replace the key, or create it
 	Append                      // lengthen its value
@@ -26,12 +27,19 @@ const (
 	TakeToken   // take a version that no key has, to mark an instant for watches; it has no key
 	WatchAbsent // remember that the key is absent at the instant of the last token
 	Expire      // the key's deadline has come; no write makes this effect, and it is only reported
+	Patch       // overwrite its value from Offset on, after zeros if it is shorter; the log never holds this effect
 )
 
 // TakesVersion reports whether an effect of kind k takes the group's next version.
 func (k Kind) TakesVersion() bool {
-	return k == Put || k == Append || k == SetDeadline || k == TakeToken
+	return k == Put || k == Append || k == SetDeadline || k == TakeToken || k == Patch
 }
+
+// KeepsValue reports whether an effect of kind k leaves its key with some or all of its value.
+func (k Kind) KeepsValue() bool { return k == Append || k == SetDeadline || k == Patch }
+
+// NeedsKey reports whether an effect of kind k is only for a key that is present.
+func (k Kind) NeedsKey() bool { return k.KeepsValue() || k == Delete }
 
 // ChangesKey reports whether an effect of kind k changes its key.
 func (k Kind) ChangesKey() bool { return k != TakeToken && k != WatchAbsent }

@@ -12,7 +12,7 @@ const (
 	FloatPrecision = 64
 	MaxExponent    = 1 << 14
 
-	maxFloatText = 5 << 10
+	MaxFloatText = 5 << 10
 )
 
 // ErrNotFloat is the error for a word or a value that [ParseFloat] refuses.
@@ -20,7 +20,7 @@ const ErrNotFloat Failure = "ERR value is not a valid float"
 
 // ParseFloat reads a decimal number, or an infinity.
 func ParseFloat(word []byte) (*big.Float, error) {
-	if len(word) >= maxFloatText {
+	if len(word) >= MaxFloatText {
 		return nil, ErrNotFloat
 	}
 	text := strings.Replace(strings.ToLower(string(word)), "infinity", "inf", 1)

@@ -1,0 +1,75 @@
+package eval
+
+import (
+	"github.com/tallyhoe/verdict/internal/model/command"
+	"github.com/tallyhoe/verdict/internal/model/effect"
+	"github.com/tallyhoe/verdict/internal/model/value"
+)
+
+// Work is counted in bytes that are copied. These numbers, and where they are charged, decide what an entry does,
+// so they belong to the log's format. See journal/bugs/commands-1-a-small-transaction-took-gigabytes.md.
+const (
+	MaxWork = 1 << 30 // of one write
+
+	keptWork  = 32      // a byte that takes new memory
+	keyWork   = 1 << 10 // a key that is named, or an effect
+	digitWork = 256     // a digit of a float, read or written
+)
+
+var errTooMuchWork = value.ErrorOf("ERR too much work: a write or transaction may store or copy about 32 MiB, or make 1,000 changes to a value of 1 MiB; nothing was changed")
+
+// A meter counts the work of one write, whatever commands that holds. The steps of scripts have their own budget.
+type meter struct {
+	work    int64
+	limited bool
+	replied int // bytes, which have a limit of their own
+}
+
+func (m *meter) charge(work int) { m.work += int64(work) }
+
+func (m *meter) exceeded() bool { return m.work > MaxWork }
+
+// stopped reports whether the write has failed, so that nothing that it yields from now on counts.
+func (m *meter) stopped() bool { return m.limited && m.exceeded() }
+
+// Work returns that of the last Run, with the keeping of its reply.
+func (e *Evaluator) Work() int64 { return e.tx.work + keptWork*int64(e.tx.replied) }
+
+// Exceeded reports whether the last Run went past [MaxWork].
+func (e *Evaluator) Exceeded() bool { return e.tx.exceeded() }
+
+// Abridged reports whether the effects of the last Run lack values that later ones overwrite. They still leave the right state.
+func (e *Evaluator) Abridged() bool { return e.tx.abridged }
+
+// WorkOf returns the work of applying e, which leaves a value of that size. The feed copies all of that value.
+func WorkOf(e *effect.Effect, size int) int {
+	return keyWork + keptWork*(len(e.Key)+len(e.Value)) + size
+}
+
+// UnforeseenWork returns the work to allow for w where its keys are not known: that with the largest value in each.
+func UnforeseenWork(w command.Write) int64 {
+	const keepsValue = keptWork * command.MaxValue
+	work := keyWork + keptWork*int64(len(w))
+	switch w.Kind() {
+	case command.General:
+		work += keepsValue
+	case command.Txn:
+		for step := range w.Steps() {
+			if step.Op == command.Append || step.Op == command.Expire || step.Op == command.Persist {
+				work += command.MaxValue
+			}
+		}
+	case command.Multi:
+		_, queue := w.Multi()
+		var values int64
+		for q := range queue.All() {
+			if q.Write != nil {
+				work += UnforeseenWork(q.Write)
+			} else if q.Query != nil && q.Query.Kind() != command.Facts {
+				values += int64(q.Steps())
+			}
+		}
+		work += min(values*keepsValue, keptWork*command.MaxResponse)
+	}
+	return work
+}
