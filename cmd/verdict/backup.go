@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"strings"
 	"time"
 
@@ -62,6 +63,7 @@ are changed or deleted. After any failure, run it again.`,
 				return fmt.Errorf("the input is not a usable backup: %w", err)
 			}
 		case *verify:
+			s, err = verifyFile(path)
 		case path == "-":
 			counted := &countingWriter{Writer: out}
 			s.Header, err = backup.TakeStream(ctx, ask, counted, progress)
@@ -69,8 +71,8 @@ are changed or deleted. After any failure, run it again.`,
 		default:
 			err = backup.Take(ctx, ask, path, progress)
 		}
-		if err == nil && path != "-" {
-			s, err = verifyFile(path)
+		if err == nil && path != "-" && !*verify {
+			s, err = summaryOf(path)
 		}
 		if err != nil {
 			return err
@@ -90,6 +92,20 @@ are changed or deleted. After any failure, run it again.`,
 }
 
 func verifyFile(path string) (backup.Summary, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return backup.Summary{}, err
+	}
+	defer f.Close()
+	s, err := backup.Verify(f)
+	if err != nil {
+		return s, fmt.Errorf("%s is not a usable backup: %w", path, err)
+	}
+	return s, nil
+}
+
+// summaryOf checks a new backup's sums, which takes little memory.
+func summaryOf(path string) (backup.Summary, error) {
 	f, err := backup.Open(path)
 	if err != nil {
 		return backup.Summary{}, err

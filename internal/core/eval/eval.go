@@ -58,6 +58,21 @@ func (e *Evaluator) run(view kv.View, w command.Write, limited bool) (effect.Lis
 	return t.effects, v
 }
 
+// Fits reports whether each of the effects that needs its key would find it, if they were applied to view.
+func (e *Evaluator) Fits(view kv.View, effects effect.List) bool {
+	d := &e.tx.draft
+	d.reset(view)
+	for _, next := range effects {
+		if next.Kind.NeedsKey() && !d.get(next.Key).Present() {
+			return false
+		}
+		if !next.Kind.KeepsValue() {
+			d.add(next)
+		}
+	}
+	return true
+}
+
 // LetGo drops what still points into the last writes, so that their memory can be freed.
 func (e *Evaluator) LetGo() { e.tx.draft, e.tx.words = draft{}, nil }
 

@@ -28,7 +28,7 @@ func copyResponses(c *chunker, tag byte, blocks *[]responseBlock) bool {
 			if !c.fits(responseSize + len(response)) {
 				return false
 			}
-			c.item(tag, e.at.term, e.at.index, uint64(e.at.offset), uint64(e.idTime), uint64(len(response)))
+			c.item(tag, e.at.term, e.at.index, uint64(e.at.offset%lap), uint64(e.idTime), uint64(len(response)))
 			c.buf = append(c.buf, response...)
 		}
 	}
@@ -54,7 +54,7 @@ func (rs *responses) load(b []byte) (rest []byte, err error) {
 	}
 	offset, idTime := le.Uint64(b[16:]), int64(le.Uint64(b[24:]))
 	at := outcome.Position{Term: le.Uint64(b), Index: le.Uint64(b[8:]), Offset: uint16(offset)}
-	if offset > math.MaxUint16 || len(response) > command.MaxResponse || !rs.follows(at) {
+	if _, follows := rs.next(at); offset > math.MaxUint16 || len(response) > command.MaxResponse || !follows {
 		return nil, errors.New("a response is too large or out of order")
 	}
 	rs.add(at, idTime, response)

@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 	"sort"
@@ -20,10 +21,10 @@ const (
 // Response returns the body of a write's reply, if that has one. It
 // is kept for at least as long as the outcome. The bytes never change.
 func (s *State) Response(o outcome.Outcome) []byte {
-	if response := s.responses.find(o.Position); response != nil {
+	if response := s.responses.find(o); response != nil {
 		return response
 	}
-	return s.briefResponses.find(o.Position)
+	return s.briefResponses.find(o)
 }
 
 func (s *State) responsesOf(id outcome.ID) *responses {
@@ -42,6 +43,7 @@ type responses struct {
 	blocks     []responseBlock
 	saved      logPlace // of the last response at the last State.MarkSaved
 	bytes      int64    // of all responses, with their entries
+	wrapped    bool     // some entry's offsets have: see [responses.next]
 	largeBytes int      // of those over command.SmallResponse
 }
 
@@ -60,10 +62,10 @@ type responseEntry struct {
 // A logPlace is a position without its group.
 type logPlace struct {
 	term, index uint64
-	offset      uint16
+	offset      uint32
 }
 
-func placeOf(at outcome.Position) logPlace { return logPlace{at.Term, at.Index, at.Offset} }
+func placeOf(at outcome.Position) logPlace { return logPlace{at.Term, at.Index, uint32(at.Offset)} }
 
 func (p logPlace) compare(q logPlace) int {
 	return cmp.Or(cmp.Compare(p.term, q.term), cmp.Compare(p.index, q.index), cmp.Compare(p.offset, q.offset))
@@ -73,17 +75,28 @@ func (b *responseBlock) response(e responseEntry) []byte {
 	return b.data[e.start:e.end:e.end]
 }
 
-// follows reports whether at is after every position so far.
-func (rs *responses) follows(at outcome.Position) bool {
+// lap is how many offsets a position can tell apart.
+const lap = 1 << 16
+
+// next returns the place for a response at a position, and whether that is after every place so far.
+// Leaders of an earlier release could make an entry so wide that its offsets began again at 0, once.
+func (rs *responses) next(at outcome.Position) (_ logPlace, follows bool) {
+	place := placeOf(at)
 	if len(rs.blocks) == 0 {
-		return true
+		return place, true
 	}
 	entries := rs.blocks[len(rs.blocks)-1].entries
-	return placeOf(at).compare(entries[len(entries)-1].at) > 0
+	last := entries[len(entries)-1].at
+	if place.compare(last) <= 0 && place.offset <= 2*command.MaxParts {
+		place.offset += lap
+	}
+	return place, place.compare(last) > 0
 }
 
 // add stores a copy of the response of the write at a position, whose ID is dated idTime.
 func (rs *responses) add(at outcome.Position, idTime int64, response []byte) {
+	place, _ := rs.next(at)
+	rs.wrapped = rs.wrapped || place.offset >= lap
 	last := len(rs.blocks) - 1
 	if last < 0 || len(rs.blocks[last].data) >= blockBytes || len(rs.blocks[last].entries) >= blockEntries {
 		rs.blocks = append(rs.blocks, responseBlock{})
@@ -92,7 +105,7 @@ func (rs *responses) add(at outcome.Position, idTime int64, response []byte) {
 	b := &rs.blocks[last]
 	start := len(b.data)
 	b.data = append(b.data, response...)
-	b.entries = append(b.entries, responseEntry{placeOf(at), idTime, uint32(start), uint32(len(b.data))})
+	b.entries = append(b.entries, responseEntry{place, idTime, uint32(start), uint32(len(b.data))})
 	rs.count(len(response), +1)
 }
 
@@ -104,8 +117,24 @@ func (rs *responses) count(size, sign int) {
 	}
 }
 
-func (rs *responses) find(at outcome.Position) []byte {
-	place := placeOf(at)
+// find returns o's response. Two that share a position are told apart by their sizes, or else neither is given.
+func (rs *responses) find(o outcome.Outcome) []byte {
+	place := placeOf(o.Position)
+	first := rs.at(place)
+	if !rs.wrapped {
+		return first
+	}
+	place.offset += lap
+	switch second, size := rs.at(place), int(o.Result.BodySize()); {
+	case len(second) != size:
+		return first
+	case len(first) != size || bytes.Equal(first, second):
+		return second
+	}
+	return nil
+}
+
+func (rs *responses) at(place logPlace) []byte {
 	after := sort.Search(len(rs.blocks), func(i int) bool { return rs.blocks[i].entries[0].at.compare(place) > 0 })
 	if after == 0 {
 		return nil

@@ -66,6 +66,15 @@ func (s *State) Record(id outcome.ID, h command.Hash, o *outcome.Outcome, body [
 	}
 }
 
+// RecordUnseen is Record for a sequence whose ID one of its parts has taken, in an entry of an earlier release. Lookup gives
+// the part's outcome. The row is kept all the same, since deltas and differences go by the numbers of rows.
+func (s *State) RecordUnseen(id outcome.ID, h command.Hash, o *outcome.Outcome) {
+	t := &s.outcomes
+	t.add(bucketDate(id), id, h, o)
+	b := t.buckets[t.latest]
+	b.index.remove(hashOf(id[:], t.seed), ref(b.rows.len))
+}
+
 // NoteChange adds a committed change of members to the latest ones.
 func (s *State) NoteChange(c Change) { s.changes = s.changes.with(c) }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -84,8 +85,9 @@ func (f *Forecast) Decide(m *Machine, log Log, index uint64, e, buf Entry) (out 
 	f.permit.needed = true
 	defer f.permit.end()
 	out = append(slices.Grow(buf[:0], len(e)+len(e)/8), e.header()...)
+	offsets := 0
 	for id, w := range m.prefetched(e) {
-		if f.mustWait(w, level) {
+		if offsets += int(w.Width()); offsets > math.MaxUint16 || f.mustWait(w, level) {
 			break
 		}
 		out = f.appendWrite(out, id, w)
@@ -268,7 +270,7 @@ func (f *Forecast) sequence(dst []byte, id outcome.ID, w command.Write) []byte {
 	defer func() { f.inParts = false }()
 	for i, p := range w.Parts() {
 		partID := cmp.Or(p.ID, command.PartID(id, i))
-		mayStop := p.Write != nil && (partID.AheadOf(o.Rules().Time) || lacksRoom(p.Write, f.room))
+		mayStop := p.Write != nil && (partID == id || partID.AheadOf(o.Rules().Time) || lacksRoom(p.Write, f.room))
 		if !f.inLog && (mayStop || f.load > maxLoad) {
 			break
 		}

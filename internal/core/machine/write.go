@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"fmt"
 	"iter"
+	"slices"
 
 	"github.com/tallyhoe/verdict/internal/core/eval"
 	"github.com/tallyhoe/verdict/internal/core/kv"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/effect"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
@@ -62,6 +64,10 @@ func (m *Machine) write(o *outcome.Outcome, id outcome.ID, w command.Write, offs
 		var effects effect.Encoded
 		effects, reply = w.Decision()
 		m.decided = effects.AppendTo(m.decided[:0])
+		if s.Rules().Level < cluster.MeterLevel && !m.eval.Fits(s, m.decided) {
+			reply = errMisjudged
+			m.decided = onlyVersions(m.decided)
+		}
 		m.do(m.decided, &o.Position)
 		clear(m.decided)
 	case command.Sequence, command.DecidedParts:
@@ -76,8 +82,17 @@ func (m *Machine) write(o *outcome.Outcome, id outcome.ID, w command.Write, offs
 		panic(fmt.Sprintf("the entry at %v has the unknown kind of write %d; run a newer release", s.Entry(), w.Kind()))
 	}
 	o.Result = reply.Head
-	s.Record(id, h, o, reply.Body)
+	if w.HasPartWith(id) && m.has(id) {
+		s.RecordUnseen(id, h, o)
+	} else {
+		s.Record(id, h, o, reply.Body)
+	}
 	return true
+}
+
+func (m *Machine) has(id outcome.ID) bool {
+	_, known := m.KV.Lookup(id, 0)
+	return known
 }
 
 // priority may have to run w's scripts, which count even if w is then refused.
@@ -86,6 +101,19 @@ func (m *Machine) priority(w command.Write, version uint64) kv.Priority {
 	m.work.add(&m.eval)
 	m.KV.TakeRoomForItems(roomOf(m.eval.Scripts()))
 	return p
+}
+
+// errMisjudged is for a write that a leader below [cluster.MeterLevel] has decided on a wrong forecast, so that its effects
+// cannot be applied. The replicas of that release stop at it, so nobody has been given the reply that the log holds.
+var errMisjudged = value.ErrorOf("ERR the leader misjudged this write, and nothing was changed; send it again under a new ID")
+
+// onlyVersions turns effects into ones that take the same versions, on which later decided writes count, and change no key.
+func onlyVersions(effects effect.List) effect.List {
+	effects = slices.DeleteFunc(effects, func(e effect.Effect) bool { return !e.Kind.TakesVersion() })
+	for i := range effects {
+		effects[i] = effect.Effect{Kind: effect.TakeToken}
+	}
+	return effects
 }
 
 // do is the one place where keys change.
@@ -209,13 +237,14 @@ func lacksRoom(w command.Write, room int) bool { return w.Kind() == command.Gene
 // and returns how many parts it performed. It stops at a read, or a write that may have a long reply or be a script, that has no room. It
 // also stops at an ID that is too far ahead, since that leaves no outcome: were the
 // transcript lost, the write might be tried again, and take effect after later parts.
+// And it stops at its own ID, which can have only one outcome.
 func (m *Machine) perform(id outcome.ID, w command.Write, at outcome.Position) (performed int64) {
 	var items command.Items
 	var responses [][]byte
 	transcript, room := make(command.Transcript, 0, len(w)), 0
 	for i, p := range w.Parts() {
 		if p.Query == nil {
-			if lacksRoom(p.Write, m.KV.RoomForItems()) {
+			if lacksRoom(p.Write, m.KV.RoomForItems()) || p.ID == id && m.KV.Rules().Level >= cluster.MeterLevel {
 				break
 			}
 			o, fresh := m.Write(cmp.Or(p.ID, command.PartID(id, i)), p.Write, at.Offset+1+uint16(i))

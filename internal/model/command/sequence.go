@@ -113,6 +113,19 @@ func (w Write) validSequence() bool {
 	return n == int(w.count())
 }
 
+// HasPartWith reports whether w is a sequence with a write under id.
+func (w Write) HasPartWith(id outcome.ID) bool {
+	if w.Kind() != Sequence && w.Kind() != DecidedParts {
+		return false
+	}
+	for _, p := range w.Parts() {
+		if p.ID == id && !id.IsZero() {
+			return true
+		}
+	}
+	return false
+}
+
 // CanBePart reports whether w is of a kind that a Sequence can hold.
 func (w Write) CanBePart() bool { return w.Kind() == Txn || w.Kind() == General || w.Kind() == Void }
 

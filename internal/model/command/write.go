@@ -19,7 +19,8 @@ const (
 	MaxValue = 1 << 20
 	MaxBytes = 4 << 20 // a whole command
 	MaxKeys  = 1 << 10
-	MaxTTL   = 1 << 62 // milliseconds; it keeps deadlines far from overflow
+	MaxWords = 16 * MaxKeys // of a command: enough for a TXN with the most conditions and effects
+	MaxTTL   = 1 << 62      // milliseconds; it keeps deadlines far from overflow
 )
 
 // A Write is an encoded command that goes through the log:

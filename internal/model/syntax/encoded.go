@@ -2,6 +2,7 @@ package syntax
 
 import (
 	"bytes"
+	"iter"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/command"
@@ -66,15 +67,16 @@ func (c *checker) write(w command.Write) {
 			c.note(ErrEncoding)
 		}
 	case command.Watch:
-		for key := range w.Watched() {
-			c.note(c.keys.add(key))
-		}
+		c.addKeys(w.Watched(), command.MaxKeys)
 	case command.Multi:
 		guards, queue := w.Multi()
-		for key := range guards.All() {
-			c.note(c.keys.add(key))
-		}
+		c.addKeys(func(yield func([]byte) bool) {
+			guards.All()(func(key []byte, _ uint64) bool { return yield(key) })
+		}, command.MaxKeys)
 		for q := range queue.All() {
+			if q.Query != nil && q.Query.Kind() != command.Evaluated {
+				c.queuedRead(q)
+			}
 			c.either(q.Write, q.Query)
 		}
 	case command.Sequence:
@@ -96,14 +98,30 @@ func (c *checker) either(w command.Write, q command.Query) {
 	if q != nil && q.Kind() == command.Evaluated {
 		c.call(q.Call(), true)
 	} else if q != nil && q.HasKeys() {
-		n := 0
-		for key := range q.Keys() {
-			c.note(c.keys.add(key))
-			n++
-		}
-		if n > command.MaxSteps { // as many as a transaction may read
+		c.addKeys(q.Keys(), command.MaxSteps) // as many as a transaction may read
+	}
+}
+
+func (c *checker) addKeys(keys iter.Seq[[]byte], most int) {
+	for key := range keys {
+		if most--; most < 0 {
 			c.note(ErrTooLarge)
+			return
 		}
+		c.note(c.keys.add(key))
+	}
+}
+
+// queuedRead checks that a transaction's compact read is one that its command gives.
+func (c *checker) queuedRead(q command.Queued) {
+	keys := 0
+	for range q.Query.Keys() {
+		keys++
+	}
+	if cmd := Numbered(q.Format); cmd == nil || cmd.Items != q.Query.Kind() || !cmd.Takes(1+keys) {
+		c.note(ErrEncoding)
+	} else if keys > command.MaxKeys {
+		c.note(ErrTooLarge)
 	}
 }
 
@@ -119,6 +137,9 @@ func (c *checker) call(call command.Call, reads bool) {
 	if !cmd.Takes(len(args)) {
 		c.note(ErrEncoding)
 		return
+	}
+	if len(args) > command.MaxWords {
+		c.note(ErrTooLarge)
 	}
 	if again, _ := cmd.appendCall(nil, args); !bytes.Equal(again, call) {
 		c.note(ErrEncoding)

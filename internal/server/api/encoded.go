@@ -109,7 +109,7 @@ func (c *conn) startEncodedWrite(args [][]byte, a attempt) error {
 	if err == nil {
 		err = syntax.CheckWrite(args[4], g, c.server.groups, c.level())
 	}
-	if err == nil && !hasSoundReplies(args[4]) {
+	if err == nil && (!hasSoundReplies(args[4]) || command.Write(args[4]).HasPartWith(a.id)) {
 		err = syntax.ErrEncoding
 	}
 	if err == nil {

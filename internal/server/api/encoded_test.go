@@ -47,6 +47,8 @@ func TestAnEncodedCommandCanDoNoMoreThanOneInWords(t *testing.T) {
 	write("-CROSSSLOT …", own, command.NewSequence(nil).WithPart(command.Part{Write: set("a")}).WithPart(command.Part{Write: set("b")}))
 	write("-CROSSSLOT …", own, command.NewMulti(nil, command.Guards(nil).With([]byte("b"), 1), command.Queue(nil).With(command.Queued{Write: set("a")})))
 	write("-ERR …", own, command.NewMulti(nil, nil, command.Queue(nil).With(command.Queued{Reply: []byte("+OK\r\n+OK\r\n")})))
+	id, _ := outcome.ParseID([]byte(testID(1)))
+	write("-ERR …", own, command.NewSequence(nil).WithPart(command.Part{ID: id, Write: set("a")}))
 	write("-ERR …", own, command.NewChange(command.Remove, 1))
 	write("-ERR …", own, command.NewVoid(outcome.ChangeUnsafe))
 	write("-ERR …", own, set("a")[:4])

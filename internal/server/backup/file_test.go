@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/tallyhoe/verdict/internal/core/kv"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/server"
 	"github.com/tallyhoe/verdict/internal/storage/snapshot"
 )
@@ -114,7 +115,7 @@ func TestABackupOfANewerDataFormatIsRefused(t *testing.T) {
 	chunk, _ := source.Next(nil)
 	for _, newer := range []bool{false, true} {
 		if newer {
-			chunk[5]++ // the format follows the chunk's number and the header's tag
+			chunk[5] = byte(cluster.NewestLevel) + 1 // the format follows the chunk's number and the header's tag
 		}
 		path, err := take(t, func(ctx context.Context, addr, verb string, arg, reply any) error {
 			if p, ok := reply.(*server.Piece); ok {

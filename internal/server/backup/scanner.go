@@ -2,10 +2,12 @@ package backup
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 
 	"github.com/tallyhoe/verdict/internal/core/kv"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
@@ -39,8 +41,27 @@ func (s *scanner) Read(b []byte) (int, error) {
 }
 
 // group checks the next group, and copies its bytes to w. After the last, the input must end.
-func (s *scanner) group(w io.Writer) error {
-	if err := s.snapshot(cluster.GroupID(s.next), w, checkFormat); err != nil {
+func (s *scanner) group(w io.Writer) error { return s.groupBy(w, checkFormat) }
+
+// load is group, and also loads the group as a restore would.
+func (s *scanner) load() error {
+	g := cluster.GroupID(s.next)
+	loader := kv.NewLoader(g, kv.Heap, rand.Uint64())
+	defer loader.Close()
+	err := s.groupBy(io.Discard, func(chunk []byte) error { return cmp.Or(checkFormat(chunk), loader.Load(chunk)) })
+	if err != nil {
+		return err
+	}
+	state, err := loader.Finish()
+	if err != nil {
+		return fmt.Errorf("group %d: %w", g, err)
+	}
+	state.Close()
+	return nil
+}
+
+func (s *scanner) groupBy(w io.Writer, check func(chunk []byte) error) error {
+	if err := s.snapshot(cluster.GroupID(s.next), w, check); err != nil {
 		return fmt.Errorf("group %d: %w", s.next, err)
 	}
 	s.next++

@@ -10,11 +10,12 @@ import (
 	"github.com/tallyhoe/verdict/internal/server"
 )
 
-// Verify reads a backup to its end, and fails if any byte is wrong, missing or extra, or if its format is too new.
+// Verify reads a backup to its end, and fails if any byte is wrong, missing or extra, or if a node could not load a group.
+// It holds one whole group in memory at a time.
 func Verify(in io.Reader) (Summary, error) {
 	s, err := newScanner(in)
 	for err == nil && s.next < s.Groups {
-		err = s.group(io.Discard)
+		err = s.load()
 	}
 	return s.Summary, err
 }

@@ -2,8 +2,10 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -56,8 +58,9 @@ func TestGroupsAreCopiedAtOnceFromDifferentFollowers(t *testing.T) {
 				defer mu.Unlock()
 				written = done
 			})
-			if err == nil {
-				_, err = Verify(&out)
+			s, damage := newScanner(&out)
+			for err = cmp.Or(err, damage); err == nil && s.next < s.Groups; {
+				err = s.group(io.Discard)
 			}
 			if want := min(nodes-1, copiesAtOnce); err != nil || most != want {
 				t.Errorf("%d nodes: got %v and %d copies at once, want %d", nodes, err, most, want)
