@@ -91,7 +91,7 @@ func TestImportFromARedisCluster(t *testing.T) {
 
 	// A slot that moves to a master which has been read would be missed.
 	pages := 0
-	err = redisimport.Scan(bounded(t), url(0), func([]redisimport.Key, []redisimport.Refusal) error {
+	err = redisimport.Scan(bounded(t), url(0), "", func([]redisimport.Key, []redisimport.Refusal) error {
 		pages++
 		if pages == 1 {
 			beginMove(1, 2)()

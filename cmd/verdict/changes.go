@@ -20,6 +20,7 @@ import (
 	"github.com/tallyhoe/verdict/client"
 	"github.com/tallyhoe/verdict/internal/server/api"
 	"github.com/tallyhoe/verdict/internal/sys/textfile"
+	"github.com/tallyhoe/verdict/internal/sys/wholefile"
 )
 
 func init() {
@@ -54,17 +55,18 @@ A key or value that is not UTF-8 comes as "key_base64" or "value_base64".`,
 			return err
 		}
 		defer c.Close()
-		e.client, e.out, e.log = c, cmd.OutOrStdout(), cmd.ErrOrStderr()
-		return e.run(cmd.Context())
+		e.client, e.log = c, cmd.ErrOrStderr()
+		return e.run(cmd.Context(), cmd.OutOrStdout())
 	}
 	root.AddCommand(cmd)
 }
 
 // An exporter follows every group. A cursor is saved only after the lines before it have been written, and synced if they go to a file.
 type exporter struct {
-	client   *client.Client
-	path     string
-	out, log io.Writer
+	client *client.Client
+	path   string
+	out    *lineOutput
+	log    io.Writer
 
 	mu    sync.Mutex // guards the writers too
 	state exportState
@@ -73,17 +75,29 @@ type exporter struct {
 // An exportState is the content of a cursor file.
 type exportState struct {
 	Match   string   `json:"match"`
-	Cursors []string `json:"cursors"` // by group; empty until the group has been listed
+	Cursors []string `json:"cursors"`           // by group; empty until the group has been listed
+	Running bool     `json:"running,omitempty"` // or it has failed, perhaps within a line
 }
 
 const saveCursorsEvery = 200 * time.Millisecond
 
-func (e *exporter) run(ctx context.Context) error {
-	if err := e.load(); err != nil {
+func (e *exporter) run(ctx context.Context, out io.Writer) error {
+	lock, err := os.OpenFile(filepath.Clean(e.path)+".in-use", os.O_RDWR|os.O_CREATE, 0o666)
+	if err == nil {
+		defer lock.Close()
+		err = wholefile.TryLock(lock)
+	}
+	if errors.Is(err, wholefile.ErrBusy) {
+		err = errors.New("another run is using it; stop that one, or give another file")
+	} else if err == nil {
+		err = e.load()
+	}
+	if err != nil {
 		return fmt.Errorf("--cursor-file %s: %w", e.path, err)
 	}
+	e.out = newLineOutput(out, e.state.Running)
 	saved := slices.Clone(e.state.Cursors)
-	if err := e.save(saved); err != nil {
+	if err := e.save(saved, true); err != nil {
 		return err
 	}
 	running, stop := context.WithCancelCause(ctx)
@@ -105,14 +119,15 @@ func (e *exporter) run(ctx context.Context) error {
 		if slices.Equal(cursors, saved) {
 			continue
 		}
-		if err := e.save(cursors); err != nil {
+		if err := e.save(cursors, true); err != nil {
 			stop(err)
 			return err
 		}
 		saved = cursors
 	}
 	if ctx.Err() != nil {
-		return nil
+		groups.Wait()
+		return e.save(e.state.Cursors, e.out.repeatFirst)
 	}
 	return context.Cause(running)
 }
@@ -140,17 +155,13 @@ func (e *exporter) load() error {
 }
 
 // save replaces the cursor file. If a power cut undoes that, lines are only repeated.
-func (e *exporter) save(cursors []string) error {
-	if out, ok := e.out.(*os.File); ok {
-		if info, err := out.Stat(); err == nil && info.Mode().IsRegular() {
-			if err := out.Sync(); err != nil {
-				return err
-			}
-		}
+func (e *exporter) save(cursors []string, running bool) error {
+	if err := e.out.sync(); err != nil {
+		return err
 	}
 	f, err := os.Create(filepath.Clean(e.path) + ".new")
 	if err == nil {
-		err = errors.Join(printJSON(f, exportState{e.state.Match, cursors}), f.Sync(), f.Close())
+		err = errors.Join(printJSON(f, exportState{e.state.Match, cursors, running}), f.Sync(), f.Close())
 	}
 	if err == nil {
 		err = os.Rename(f.Name(), e.path)
@@ -252,9 +263,6 @@ func textOrBytes(b []byte) (*string, []byte) {
 	return nil, b
 }
 
-// atomicWrite is how much a pipe takes whole or not at all, so that a kill leaves no part of a line in it.
-const atomicWrite = 4096
-
 // print writes changes, and then moves the group's cursor, unless that is empty.
 func (e *exporter) print(g int, cursor string, changes ...client.Change) error {
 	var lines bytes.Buffer
@@ -272,13 +280,8 @@ func (e *exporter) print(g int, cursor string, changes ...client.Change) error {
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	for rest := lines.Bytes(); len(rest) > 0; {
-		n := bytes.LastIndexByte(rest[:min(len(rest), atomicWrite)], '\n') + 1
-		n = max(n, bytes.IndexByte(rest, '\n')+1)
-		if _, err := e.out.Write(rest[:n]); err != nil {
-			return err
-		}
-		rest = rest[n:]
+	if err := e.out.write(lines.Bytes()); err != nil {
+		return err
 	}
 	if cursor != "" {
 		e.state.Cursors[g] = cursor

@@ -2,15 +2,19 @@ package main
 
 import (
 	"fmt"
+	"os"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
+	"unsafe"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/time/rate"
 
 	"github.com/tallyhoe/verdict/client"
 	"github.com/tallyhoe/verdict/internal/server/redisimport"
+	"github.com/tallyhoe/verdict/internal/sys/textfile"
 )
 
 // importCounts is the last line of the import command.
@@ -27,14 +31,23 @@ func init() {
 		Long: `Copy every string of a Redis database, with its time to live. Stop its writers first: a key
 that changes meanwhile is copied as it was at some moment. Redis is only read.
 
+The exit status is 0 only if every key was copied. The import fails if its connection breaks, or if
+Redis is a replica, evicts keys, or is so full that reading could make it evict some.
+
 Each key that Verdict cannot hold is listed with the reason, and makes the exit status 1.
 A key that Verdict has already is kept, so the command can be run again after a failure.`,
-		Example: "  verdict import redis://10.0.0.9:6379/0\n  verdict import rediss://user:password@redis.example.com:6380 --replace",
+		Example: "  verdict import redis://10.0.0.9:6379/0\n  verdict import rediss://user@redis.example.com:6380 --redis-password-file redis.secret --replace",
 		Args:    cobra.ExactArgs(1),
 	}
 	r := newRemote(cmd)
 	replace := cmd.Flags().Bool("replace", false, "overwrite keys that Verdict has already")
+	passwordFile := cmd.Flags().String("redis-password-file", "", "`file` with Redis's password; one in the URL shows in the process list for a moment")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		url := hideLogin(args[0])
+		password, err := redisPassword(*passwordFile)
+		if err != nil {
+			return err
+		}
 		c, err := r.dial(cmd.Context())
 		if err != nil {
 			return err
@@ -42,7 +55,7 @@ A key that Verdict has already is kept, so the command can be run again after a 
 		defer c.Close()
 		var counts importCounts
 		out, notes := cmd.OutOrStdout(), newNotes()
-		err = redisimport.Scan(cmd.Context(), args[0], func(keys []redisimport.Key, refused []redisimport.Refusal) error {
+		err = redisimport.Scan(cmd.Context(), url, password, func(keys []redisimport.Key, refused []redisimport.Refusal) error {
 			for _, refusal := range refused {
 				counts.Refused++
 				if r.json {
@@ -65,6 +78,33 @@ A key that Verdict has already is kept, so the command can be run again after a 
 		return err
 	}
 	root.AddCommand(cmd)
+}
+
+// hideLogin returns a copy of a URL, and blanks any user and password in it among the process's arguments, which every account can read.
+func hideLogin(url string) string {
+	url = strings.Clone(url)
+	for _, arg := range os.Args {
+		if arg != url {
+			continue
+		}
+		shown := unsafe.Slice(unsafe.StringData(arg), len(arg)) // the kernel's own copy
+		for i := strings.Index(url, "//") + 2; i < strings.LastIndex(url, "@"); i++ {
+			shown[i] = 'x'
+		}
+	}
+	return url
+}
+
+// redisPassword returns the password that is given apart from the URL.
+func redisPassword(file string) (string, error) {
+	if file == "" {
+		return "", nil
+	}
+	text, err := textfile.Read(file)
+	if err != nil {
+		return "", fmt.Errorf("--redis-password-file: %w", err)
+	}
+	return strings.TrimRight(string(text), "\r\n"), nil
 }
 
 // store writes keys all at once, and counts the outcomes.

@@ -5,75 +5,114 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net"
+	"slices"
+	"strconv"
 	"strings"
-	"sync"
 
 	"github.com/redis/go-redis/v9"
 )
 
+const redisSlots = 16384
+
 // scanCluster reads one master after the other. It would miss a slot that moved to one
-// that it has read, so it fails unless every slot has stayed where it was.
-func scanCluster(ctx context.Context, options *redis.Options, visit Visit) error {
-	all := redis.NewClusterClient(&redis.ClusterOptions{
-		Addrs: []string{options.Addr}, Username: options.Username, Password: options.Password, TLSConfig: options.TLSConfig,
-	})
-	defer all.Close()
-	before, err := slotsByMaster(ctx, all)
+// that it has read, so it fails unless every slot has stayed with the same process.
+func scanCluster(ctx context.Context, first *source, visit Visit) error {
+	masters, err := first.masters(ctx)
+	if err != nil {
+		return first.failed(err)
+	}
+	before, err := survey(ctx, masters)
 	if err != nil {
 		return err
 	}
-	for master := range before {
-		if err := scanNode(ctx, master, visit); err != nil {
+	for _, master := range masters {
+		if err := withSource(ctx, master, func(s *source) error { return s.scan(ctx, visit) }); err != nil {
 			return err
 		}
 	}
-	after, err := slotsByMaster(ctx, all)
+	after, err := survey(ctx, masters)
 	if err == nil && !maps.Equal(before, after) {
-		err = errors.New("slots have moved in the Redis Cluster meanwhile")
+		err = errors.New("a master has restarted or evicted keys meanwhile, or slots have moved")
 	}
 	if err != nil {
-		return fmt.Errorf("keys may be missing, so run the import again: %w", err)
+		return fmt.Errorf("keys may be missing, as the Redis Cluster has changed: %w", err)
 	}
 	return nil
 }
 
-// slotsByMaster asks every master for its own slots.
-func slotsByMaster(ctx context.Context, all *redis.ClusterClient) (map[*redis.Client]string, error) {
-	var mu sync.Mutex
-	found := map[*redis.Client]string{}
-	err := all.ForEachMaster(ctx, func(ctx context.Context, master *redis.Client) error {
-		slots, err := ownSlots(ctx, master)
-		if err != nil {
-			return fmt.Errorf("asking Redis at %s: %w", master.Options().Addr, err)
+// masters returns how to reach each master that s knows of, by its address.
+func (s *source) masters(ctx context.Context) (map[string]redis.Options, error) {
+	ranges, err := s.ClusterSlots(ctx).Result()
+	isLocal := func(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }
+	asked, _, _ := net.SplitHostPort(s.options.Addr)
+	masters := map[string]redis.Options{}
+	for _, r := range ranges {
+		if len(r.Nodes) == 0 {
+			continue
 		}
-		mu.Lock()
-		defer mu.Unlock()
-		found[master] = slots
-		return nil
-	})
-	return found, err
+		host, port, _ := net.SplitHostPort(r.Nodes[0].Addr)
+		if host == "" || isLocal(host) && !isLocal(asked) {
+			host = asked
+		}
+		options := s.options
+		options.Addr = net.JoinHostPort(host, port)
+		masters[options.Addr] = options
+	}
+	return masters, err
+}
+
+// survey returns what must stay the same of each master. It fails unless each slot has exactly one.
+func survey(ctx context.Context, masters map[string]redis.Options) (map[string]string, error) {
+	found, owners := map[string]string{}, make([]int, redisSlots)
+	for addr, master := range masters {
+		err := withSource(ctx, master, func(s *source) error {
+			epoch, slots, err := s.ownSlots(ctx)
+			if err != nil {
+				return err
+			}
+			countOwner(owners, slots)
+			found[addr] = fmt.Sprintln(s.first["run_id"], s.first["evicted_keys"], epoch, slots)
+			return s.check(ctx)
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	if slot := slices.IndexFunc(owners, func(n int) bool { return n != 1 }); slot >= 0 {
+		return nil, fmt.Errorf("slot %d of the Redis Cluster has %d masters; give a node of the whole cluster, or see 'redis-cli --cluster check'", slot, owners[slot])
+	}
+	return found, nil
+}
+
+// countOwner counts each slot in ranges such as "0-99" and "7".
+func countOwner(owners []int, ranges []string) {
+	for _, r := range ranges {
+		ends := strings.Split(r, "-")
+		first, _ := strconv.Atoi(ends[0])
+		last, _ := strconv.Atoi(ends[len(ends)-1])
+		for slot := first; slot <= min(last, len(owners)-1); slot++ {
+			owners[slot]++
+		}
+	}
 }
 
 // ownSlots returns a master's slots, with its epoch, which rises if a slot leaves and returns.
-func ownSlots(ctx context.Context, master *redis.Client) (string, error) {
+func (s *source) ownSlots(ctx context.Context) (epoch string, slots []string, err error) {
 	const flagsAt, epochAt, slotsAt = 2, 6, 8 // in a line of CLUSTER NODES
-	nodes, err := master.ClusterNodes(ctx).Result()
+	nodes, err := s.ClusterNodes(ctx).Result()
 	if err != nil {
-		return "", err
+		return "", nil, s.failed(err)
 	}
 	for line := range strings.Lines(nodes) {
 		fields := strings.Fields(line)
 		if len(fields) < slotsAt || !strings.Contains(fields[flagsAt], "myself") {
 			continue
 		}
-		slots := strings.Join(fields[slotsAt:], " ")
-		if slots == "" { // it may be an empty replica, and would be read in place of its master
-			return "", errors.New("another node takes it for a master, but it has no slots; try again when they agree")
+		if strings.Contains(strings.Join(fields[slotsAt:], " "), "[") {
+			return "", nil, s.unfit("is moving slots; let that finish, or end it with 'redis-cli --cluster fix'")
 		}
-		if strings.Contains(slots, "[") {
-			return "", errors.New("it is moving slots; let that finish, or end it with 'redis-cli --cluster fix'")
-		}
-		return fields[epochAt] + " " + slots, nil
+		return fields[epochAt], fields[slotsAt:], nil
 	}
-	return "", errors.New("its CLUSTER NODES does not list itself")
+	return "", nil, s.unfit("does not list itself in CLUSTER NODES")
 }

@@ -2,15 +2,16 @@
 package redisimport
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"strings"
+	"slices"
 	"time"
 
 	"github.com/redis/go-redis/v9"
 
 	"github.com/tallyhoe/verdict/internal/model/command"
+	"github.com/tallyhoe/verdict/internal/model/effect"
 )
 
 // A Key is a string with its time to live, which is zero for none.
@@ -31,82 +32,149 @@ const pageKeys = 200
 // A Visit takes a page of keys. A key may come twice, as Redis's SCAN allows.
 type Visit func([]Key, []Refusal) error
 
-// Scan passes every key at url to visit, a page at a time. If url names a
+// Scan passes every key at url to visit, a page at a time, or fails. If url names a
 // node of a Redis Cluster, it covers all masters. It changes nothing there.
-func Scan(ctx context.Context, url string, visit Visit) error {
+// A password that is not empty takes the place of the URL's.
+func Scan(ctx context.Context, url, password string, visit Visit) error {
 	options, err := redis.ParseURL(url)
 	if err != nil {
-		return errors.New("give the source as redis://[USER:PASSWORD@]HOST:PORT[/DB], or rediss:// for TLS") // err could show the password
+		return errors.New("give the source as redis://[USER@]HOST:PORT[/DB], or rediss:// for TLS") // err could show a password
 	}
-	first := redis.NewClient(options)
-	defer first.Close()
-	info, err := first.Info(ctx, "cluster").Result()
-	if err != nil {
-		return fmt.Errorf("asking Redis at %s: %w", options.Addr, err)
-	}
-	if !strings.Contains(info, "cluster_enabled:1") {
-		return scanNode(ctx, first, visit)
-	}
-	return scanCluster(ctx, options, visit)
+	options.Password = cmp.Or(password, options.Password)
+	return withSource(ctx, *options, func(s *source) error {
+		if s.first["cluster_enabled"] == "1" {
+			return scanCluster(ctx, s, visit)
+		}
+		return s.scan(ctx, visit)
+	})
 }
 
-// scanNode reads each page while visit takes none, so a key's time to live is at most one page old.
-func scanNode(ctx context.Context, node *redis.Client, visit Visit) error {
-	for cursor := uint64(0); ; {
-		names, next, err := node.Scan(ctx, cursor, "", pageKeys).Result()
-		if err != nil {
-			return fmt.Errorf("scanning Redis at %s: %w", node.Options().Addr, err)
-		}
-		keys, refused, err := read(ctx, node, names)
-		if err != nil {
-			return fmt.Errorf("reading from Redis at %s: %w", node.Options().Addr, err)
-		}
-		if err := visit(keys, refused); err != nil || next == 0 {
+// scan reads each page while visit takes none, so a key's time to live is at most one page old.
+func (s *source) scan(ctx context.Context, visit Visit) error {
+	for cursor, done := uint64(0), false; ; {
+		if err := s.check(ctx); err != nil || done {
 			return err
 		}
-		cursor = next
+		names, next, err := s.Scan(ctx, cursor, "", pageKeys).Result()
+		var p page
+		for err == nil && len(names) > 0 {
+			names, err = p.read(ctx, s, names)
+		}
+		if err != nil {
+			return s.failed(err)
+		}
+		if err := visit(p.keys, p.refused); err != nil {
+			return err
+		}
+		cursor, done = next, next == 0
 	}
 }
 
-// read fetches each key's type, value and time to live at one instant. It leaves out those that have gone.
-func read(ctx context.Context, node *redis.Client, names []string) (keys []Key, refused []Refusal, err error) {
-	pipe := node.Pipeline()
-	var replies []*redis.Cmd
-	for _, name := range names {
-		pipe.Do(ctx, "MULTI")
-		pipe.Do(ctx, "TYPE", name)
-		pipe.Do(ctx, "GETRANGE", name, 0, command.MaxValue) // one byte more than fits
-		pipe.Do(ctx, "PTTL", name)
-		replies = append(replies, pipe.Do(ctx, "EXEC"))
-	}
-	if _, err := pipe.Exec(ctx); err != nil {
-		return nil, nil, err
-	}
+// A page is what has been read of one step of a scan.
+type page struct {
+	keys    []Key
+	refused []Refusal
+}
+
+func (p *page) refuse(name, reason string) { p.refused = append(p.refused, Refusal{name, reason}) }
+
+// read adds keys to p, but for those that have gone. It returns those that must be read again, since they were changing.
+func (p *page) read(ctx context.Context, s *source, names []string) (again []string, err error) {
+	names = slices.DeleteFunc(names, p.refusesName)
+	pipe := s.Pipeline()
+	kinds, sizes := make([]*redis.StatusCmd, len(names)), make([]*redis.IntCmd, len(names))
 	for i, name := range names {
-		reply, err := replies[i].Slice()
-		if err != nil || len(reply) != 3 {
-			return nil, nil, fmt.Errorf("the reply for %q is %v", name, replies[i])
-		}
-		kind := fmt.Sprint(reply[0])
-		value, isText := reply[1].(string)
-		left, isNumber := reply[2].(int64)
-		switch {
-		case kind == "none" || isNumber && left == 0:
+		kinds[i], sizes[i] = pipe.Type(ctx, name), pipe.StrLen(ctx, name)
+	}
+	if err := execute(ctx, pipe); err != nil {
+		return nil, err
+	}
+	var batches [][]string
+	var left int64
+	for i, name := range names {
+		switch kind, size := kinds[i].Val(), sizes[i].Val(); {
+		case kind == "none":
 		case kind != "string":
-			refused = append(refused, Refusal{name, "it is a " + kind})
-		case !isText || !isNumber:
-			return nil, nil, fmt.Errorf("the reply for %q is %v", name, reply)
-		case len(name) > command.MaxKey:
-			refused = append(refused, Refusal{name, "the key is over 1 KiB"})
-		case len(value) > command.MaxValue:
-			refused = append(refused, Refusal{name, "its value is over 1 MiB"})
-		case left > longestTTL.Milliseconds():
-			refused = append(refused, Refusal{name, "its time to live is over 290 years"})
+			p.refuse(name, "it is a "+kind)
+		case size > command.MaxValue:
+			p.refuse(name, "its value is over 1 MiB")
+		case len(batches) == 0 || size > left:
+			batches, left = append(batches, []string{name}), batchBytes-size
 		default:
-			keys = append(keys, Key{name, value, time.Duration(max(left, 0)) * time.Millisecond})
+			batches[len(batches)-1], left = append(batches[len(batches)-1], name), left-size
 		}
 	}
-	return keys, refused, nil
+	for i, batch := range batches {
+		if i > 0 {
+			if err := s.check(ctx); err != nil {
+				return nil, err
+			}
+		}
+		changing, err := p.readValues(ctx, s, batch)
+		if err != nil {
+			return nil, err
+		}
+		again = append(again, changing...)
+	}
+	return again, nil
+}
+
+func (p *page) refusesName(name string) bool {
+	switch {
+	case len(name) > command.MaxKey:
+		p.refuse(name, "the key is over 1 KiB")
+	case effect.Reserved([]byte(name)):
+		p.refuse(name, "the key begins with the prefix that is reserved for pools")
+	default:
+		return false
+	}
+	return true
+}
+
+// readValues uses no MULTI, which a full Redis refuses. A value goes with a time to live if that is the same before and after it.
+func (p *page) readValues(ctx context.Context, s *source, names []string) (changing []string, err error) {
+	type replies struct{ before, value, after *redis.Cmd }
+	pipe, asked, began := s.Pipeline(), make([]replies, len(names)), time.Now()
+	for i, name := range names {
+		asked[i] = replies{pipe.Do(ctx, "PTTL", name), pipe.Do(ctx, "GET", name), pipe.Do(ctx, "PTTL", name)}
+	}
+	if err := execute(ctx, pipe); err != nil {
+		return nil, err
+	}
+	took := time.Since(began).Milliseconds() + 1
+	for i, name := range names {
+		const absent, lasting = -2, -1
+		value, isText := asked[i].value.Val().(string)
+		before, err1 := asked[i].before.Int64()
+		left, err2 := asked[i].after.Int64()
+		switch {
+		case err1 != nil || err2 != nil:
+			return nil, cmp.Or(err1, err2)
+		case left == absent || left == 0:
+		case !isText || len(value) > command.MaxValue || (left == lasting) != (before == lasting) || left > before || left < before-took:
+			changing = append(changing, name)
+		case left > longestTTL.Milliseconds():
+			p.refuse(name, "its time to live is over 290 years")
+		default:
+			p.keys = append(p.keys, Key{name, value, time.Duration(max(left, 0)) * time.Millisecond})
+		}
+	}
+	return changing, nil
+}
+
+// execute runs a pipeline. A key that is absent, or of another type, is no error.
+func execute(ctx context.Context, pipe redis.Pipeliner) error {
+	harmless := func(err error) bool { return err == nil || err == redis.Nil || redis.HasErrorPrefix(err, "WRONGTYPE") }
+	replies, err := pipe.Exec(ctx)
+	for _, reply := range replies {
+		if harmless(err) {
+			err = reply.Err()
+		}
+	}
+	if harmless(err) {
+		return nil
+	}
+	return err
 }
 
 // longestTTL is about the most that a Duration can hold.
