@@ -6,7 +6,7 @@
 
 **Cause.** A read waited for the leader's index, but took the time from the follower's own stopwatch. That starts from the last entry's stamp when the entry arrives, however late.
 
-**Fix.** The leader puts its reading into each `IndexReply`, and the follower answers as of at least that. All reads take their time in one place, so this covers `TTL`, `GETV`, `SCANV`, pools and scripts.
+**Fix.** The leader puts its reading into each `IndexReply`, and the follower answers as of that. All reads take their time in one place, so this covers `TTL`, `GETV`, `SCANV`, pools and scripts.
 The reading serves only replies. It never reaches the stopwatch that stamps entries, so no key can expire early by it. d0d74786 skips the new field, so it needs no level.
 
 **Cost.** Six bytes in each such reply.

@@ -14,10 +14,10 @@ import (
 //
 // The reading is the stamp of the last entry, plus the longest time for which a
 // machine is known to have held that very entry. An entry is held only after it was
-// stamped, so from one entry to the next the stopwatch gains no more than has really
+// stamped, so since any write the stopwatch has gained no more than has really
 // passed. No wall clock is read. Time that no machine has witnessed does not count.
 //
-// Time spent holding an earlier entry must not count. The leader's clocks may have
+// Time spent holding an entry from before the last write must not count. The leader's clocks may have
 // stood still meanwhile, and its later entries then have deadlines without that time.
 type Stopwatch struct {
 	now       *world.Now
@@ -60,8 +60,22 @@ func (s *Stopwatch) Hold(id message.EntryID, stamp kv.Stamp) {
 	s.pending = 0
 }
 
-// CutTo says that the log has no stamp after id any more. The reading stays, since it went on from that of id.
-func (s *Stopwatch) CutTo(id message.EntryID) { s.last = id }
+// Extend is Hold after entries without any write. Those set no deadline, so the time that has been counted still holds for all keys.
+func (s *Stopwatch) Extend(id message.EntryID, stamp kv.Stamp) {
+	before := *s
+	s.Hold(id, stamp)
+	if before.stamped {
+		s.offset = max(s.offset, before.offset)
+	}
+}
+
+// Cut says that the log has no stamp from an index on, and none after id. The reading stays, since it went on from that of id.
+// If nothing is lost its name stays too: id may be a later entry, at which this replica happens to have trimmed its log.
+func (s *Stopwatch) Cut(from uint64, id message.EntryID) {
+	if s.last.Index >= from {
+		s.last = id
+	}
+}
 
 // HasStamp reports whether any leader has stamped the log that this replica holds.
 func (s *Stopwatch) HasStamp() bool { return s.stamped }

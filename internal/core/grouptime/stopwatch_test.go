@@ -96,3 +96,12 @@ func TestAFormerLeaderThatGetsItsEntryBackGoesOnFromThatEntry(t *testing.T) {
 		t.Errorf("added %d ms", added)
 	}
 }
+
+// A leader has died before its first stamp, and this replica has trimmed its log up to that leader's first entry.
+func TestATrimmedLogStillNamesItsLastStamp(t *testing.T) {
+	s := holdingLastEntry(new(world.Now))
+	s.Cut(22, message.EntryID{Term: 8, Index: 21})
+	if got := s.Report().Last; got != lastEntry {
+		t.Errorf("the report names %+v", got)
+	}
+}

@@ -117,3 +117,13 @@ func TestTheLevelNeverFalls(t *testing.T) {
 	equal(t, "the state's level", d.Rules().Level, cluster.RisingLevel)
 	equal(t, "the overlay's level", o.Rules().Level, cluster.RisingLevel)
 }
+
+func TestAFastClocksRefusalStopsNoOtherID(t *testing.T) {
+	d := newDriver(Heap)
+	later := d.Time() + 30_000
+	d.lack(room.Outcomes)
+	o, _ := d.Apply(outcome.NewID(later, 1, 4), txnOf(set(seat(0), nil, 0)), 0)
+	equal(t, "the fast client's write", o.Reason, outcome.NoRoom)
+	d.begin(Stamp{Time: later, Short: room.OldBrief, Level: cluster.NewestLevel})
+	equal(t, "another, once there is room", d.apply(txnOf(set(seat(0), nil, 0))).Status, outcome.Committed)
+}

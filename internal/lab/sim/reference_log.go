@@ -51,6 +51,7 @@ type referenceLog struct {
 	closed     uint64 // the latest term that was called closed in this turn, or 0
 
 	stamp stamp // of the last committed entry that has one
+	wrote stamp // of the last that has a write, or else the first
 
 	record   cluster.Group // what the placement group would hold of recoveries
 	survived bool          // the source of the last one had a state
@@ -199,7 +200,7 @@ func (c *referenceLog) observe(p *process, r *replica.Report) {
 func (c *referenceLog) apply(e *raftpb.Entry) {
 	c.last++
 	if entry := machine.Contents(e); len(entry) > 0 {
-		c.timed(message.EntryID{Term: e.GetTerm(), Index: c.last}, entry.Stamp().Reading())
+		c.timed(message.EntryID{Term: e.GetTerm(), Index: c.last}, entry)
 		c.state.Begin(e.GetTerm(), c.last, entry.Stamp())
 		if entry.Stamp().Mark != 0 {
 			c.s.mark("log.marked")

@@ -30,3 +30,24 @@ func TestATimeToLiveNeverRisesAtAFollowerThatIsCatchingUp(t *testing.T) {
 		s.must(left(s.a) <= before, "the follower's time to live is no longer than the leader's was")
 	})
 }
+
+// The last entry of an idle leader waits for its paused followers, and the leader dies.
+func TestAHoldEndsOnTimeThoughAnEmptyEntryCameLate(t *testing.T) {
+	tell(t, 3, func(s *stage) {
+		const ttl = 5 * time.Second
+		s.withoutSuspicion()
+		s.expect(s.req(s.a, s.hold(0, key(0, 0), "ann", ttl)), outcome.Committed)
+		end, last := s.now+ttl, s.group.last
+		s.within(2*time.Second, "an idle entry", func() bool { return s.group.last > last })
+		s.pass(time.Second - timeout/4)
+		wakeA, wakeB := s.lasting(s.a.pause()), s.lasting(s.b.pause())
+		s.pass(timeout / 2)
+		s.leader.crash(false)
+		s.pass(time.Second)
+		wakeA()
+		wakeB()
+		next := s.successor()
+		s.pass(end + timeout - s.now)
+		s.expectValue(next, 0, "")
+	})
+}
