@@ -63,6 +63,10 @@ local function lock(items)
   return 'lock'
 end
 
+-- For `verdict repair-carts`: a note names the other parts, and tells a key that was deleted from one that a restore has lost.
+local note = 'verdict/cart:' .. cart .. ':' .. key
+local function leaveNote(list, parts) call('SET', note, list .. ' ' .. parts, 'EX', 7 * 24 * 3600) end
+
 local order, open = key .. ':order:' .. cart, key .. ':open:' .. cart
 if step == 'open' then
   local parts = #ARGV > 2 and #ARGV <= 402 and #cart <= 128 and cart:match('^[%w_.-]+$') and describe()
@@ -70,6 +74,7 @@ if step == 'open' then
     return redis.error_reply('BADCART a cart needs a name of letters, digits and _.- and 1 to 200 different keys, each with a {tag}; units are above 0')
   elseif call('SET', order, 'open ' .. parts, 'NX') then
     call('SET', open, '')
+    leaveNote(key, parts)
   elseif call('GET', order):sub(6) ~= parts then
     return redis.error_reply('BADCART that name belongs to a cart with other contents')
   end
@@ -94,12 +99,14 @@ local items, state = parts[at][2], call('GET', mark)
 if step == 'lock' and not state then
   state = lock(items)
   call('SET', mark, state)
+  if state == 'lock' then leaveNote(list, ARGV[4]) end
 elseif step == 'sold' and state == 'lock' then
   sell(items)
   call('SET', mark, step)
 elseif step == 'void' and (state == 'lock' or not state) then
   release(items, state and #items or 0)
   call('SET', mark, step)
+  if state then call('DEL', note) end
 end
 if step ~= 'sold' and state == 'sold' or step == 'lock' and state == 'void' then
   step, at = state, 0

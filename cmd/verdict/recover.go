@@ -90,6 +90,13 @@ It is refused unless this machine's clock and those of the nodes agree within a 
 		if err != nil && slices.ContainsFunc(recoveries, func(x server.Recovery) bool { return x.Reachable < x.Voters }) {
 			r.explainSilence(cmd.Context(), cmd.ErrOrStderr())
 		}
+		if slices.ContainsFunc(recoveries, func(x server.Recovery) bool { return !x.Lossless && x.Outcome == "recovered" }) {
+			if unrepaired := r.repairCartsAfter(cmd, max(r.timeout/4, 10*time.Second), "", 0); len(req.Groups) == 0 {
+				err = errors.Join(err, unrepaired)
+			} else if unrepaired != nil { // the groups that were not named may well be down
+				fmt.Fprintln(cmd.ErrOrStderr(), unrepaired)
+			}
+		}
 		return err
 	}
 	root.AddCommand(cmd)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -44,13 +45,15 @@ a new one stops for good. The restore of an ordinary backup stops nothing.`,
 		}
 		fence := c.IDsExpiredUntil()
 		if r.json {
-			return printJSON(cmd.OutOrStdout(), map[string]any{"backup": f, "map": c.Map, "ids_expired_until": fence})
+			err = printJSON(cmd.OutOrStdout(), map[string]any{"backup": f, "map": c.Map, "ids_expired_until": fence})
+		} else {
+			printFounded(cmd.OutOrStdout(), c.Map)
+			fmt.Fprintf(cmd.OutOrStdout(), "It has %s.\n", contentsOf(f.Header))
+			printLosses(cmd.OutOrStdout(), f.Header)
+			printExpiredUntil(cmd.OutOrStdout(), fence)
 		}
-		printFounded(cmd.OutOrStdout(), c.Map)
-		fmt.Fprintf(cmd.OutOrStdout(), "It has %s.\n", contentsOf(f.Header))
-		printLosses(cmd.OutOrStdout(), f.Header)
-		printExpiredUntil(cmd.OutOrStdout(), fence)
-		return nil
+		const loading = 5 * time.Minute // of the nodes' groups
+		return errors.Join(err, r.repairCartsAfter(cmd, min(r.timeout, loading), c.Map.Cluster, len(c.Map.Groups)))
 	}
 	root.AddCommand(cmd)
 }

@@ -1,0 +1,218 @@
+package carts
+
+import (
+	"context"
+	"encoding/json"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/value"
+	"github.com/tallyhoe/verdict/internal/network/engine"
+)
+
+// A cart is what a record, or a note, says.
+type cart struct {
+	name, list string
+	parts      string // JSON, as client/cart.lua wrote it
+	tags       []string
+
+	// The states of its record and of each part. That of a key that was lost, or is not yet written, is empty.
+	record string
+	marks  []string
+
+	noteTTL time.Duration // the longest that any of its notes has left
+}
+
+// deleted is the state of a key that the application has removed. A repair does not bring it back.
+const deleted = "deleted"
+
+// explainAbsences is given the time to live of the record's note and of each part's, which is negative for an absent one.
+// A key is written with its note, so both are lost together. The notes of a cart expire at about the same time.
+// Once they may have, only a cart that was caught midway is taken to have lost anything.
+func (c *cart) explainAbsences(notes []time.Duration) {
+	c.noteTTL = slices.Max(notes)
+	recent := c.noteTTL > 24*time.Hour || c.record == "open" || slices.Contains(c.marks, "lock")
+	if c.record == "" && (notes[0] > 0 || !recent) {
+		c.record = deleted
+	}
+	for i, mark := range c.marks {
+		// A repeated call leaves a void mark in the place of an absent one.
+		if (mark == "" || mark == "void") && (notes[1+i] > 0 || !recent) {
+			c.marks[i] = deleted
+		}
+	}
+}
+
+// isTorn reports whether the gateways might not bring c to a true end.
+func (c *cart) isTorn() bool {
+	has := func(state string) bool { return slices.Contains(c.marks, state) }
+	switch c.record {
+	case "sold":
+		return has("") || has("void") || has("lock")
+	case "open":
+		return has("sold") && (has("") || has("void"))
+	case deleted:
+		return has("lock") || has("sold") && (has("") || has("void"))
+	}
+	return has("sold") || has("lock")
+}
+
+var (
+	recordKey = regexp.MustCompile(`^(\{carts:\d+\}):order:([\w.-]+)$`)
+	markKey   = regexp.MustCompile(`^\{[^}]+\}/cart:([\w.-]+)$`)
+	noteKey   = regexp.MustCompile(`^verdict/cart:([\w.-]+):\{`)
+)
+
+// findTorn returns the carts to repair, by name. One whose contents are lost is nil. After an error it returns those found so far.
+// It keeps nothing of the other carts, of which there may be millions.
+func findTorn(ctx context.Context, to engine.PlainConn, groups int) (map[string]*cart, error) {
+	var mu sync.Mutex
+	found := map[string]*cart{}
+	report := func(name string, c *cart) {
+		mu.Lock()
+		defer mu.Unlock()
+		if found[name] == nil {
+			found[name] = c
+		}
+	}
+	all, ctx := errgroup.WithContext(ctx)
+	all.SetLimit(16)
+	for g := range cluster.GroupID(groups) {
+		all.Go(func() error {
+			s, key := store{to}, 0
+			defer s.Close()
+			for cluster.GroupOf(cluster.Slot([]byte(strconv.Itoa(key))), groups) != g {
+				key++
+			}
+			return s.scanGroup(ctx, strconv.Itoa(key), report)
+		})
+	}
+	return found, all.Wait()
+}
+
+type store struct{ engine.PlainConn }
+
+func (s *store) scanGroup(ctx context.Context, groupKey string, report func(string, *cart)) error {
+	for cursor := "0"; ; {
+		reply, err := s.one(ctx, "SCANV", cursor, "GROUP", groupKey, "MATCH", "*cart*")
+		if err != nil {
+			return err
+		}
+		page := slices.Collect(reply.Elements())
+		var carts []*cart
+		for row := range page[2].Elements() {
+			fields := slices.Collect(row.Elements())
+			key := string(fields[0].Body)
+			first, parts, _ := strings.Cut(string(fields[1].Body), " ")
+			if m := recordKey.FindStringSubmatch(key); m != nil {
+				carts = append(carts, &cart{name: m[2], list: m[1], parts: parts, tags: tagsOf(parts)})
+			} else if m := noteKey.FindStringSubmatch(key); m != nil {
+				carts = append(carts, &cart{name: m[1], list: first, parts: parts, tags: tagsOf(parts)})
+			} else if m := markKey.FindStringSubmatch(key); m != nil && first == "lock" {
+				if lost, err := s.lacksRecord(ctx, m[1]); err != nil {
+					return err
+				} else if lost {
+					report(m[1], nil) // unless a note is found too; a gateway of d0d74786 left none
+				}
+			}
+		}
+		if err := s.readStates(ctx, carts...); err != nil {
+			return err
+		}
+		for _, c := range carts {
+			if c.isTorn() {
+				report(c.name, c)
+			}
+		}
+		if cursor = string(page[0].Body); cursor == "0" {
+			return nil
+		}
+	}
+}
+
+func (s *store) lacksRecord(ctx context.Context, name string) (bool, error) {
+	const lists = 16 // as in every client
+	var reads [][]string
+	for i := range lists {
+		reads = append(reads, []string{"EXISTS", "{carts:" + strconv.Itoa(i) + "}:order:" + name})
+	}
+	replies, err := s.all(ctx, reads)
+	return !slices.ContainsFunc(replies, value.Value.Won), err
+}
+
+// tagsOf returns the tag of each part. Keys are any bytes, which encoding/json would damage, so it is given a rune for each.
+func tagsOf(parts string) (tags []string) {
+	runes := make([]rune, len(parts))
+	for i := range runes {
+		runes[i] = rune(parts[i])
+	}
+	var decoded [][1]string
+	if json.Unmarshal([]byte(string(runes)), &decoded) != nil {
+		return nil // the key is not a cart's
+	}
+	for _, part := range decoded {
+		var tag []byte
+		for _, r := range part[0] {
+			tag = append(tag, byte(r))
+		}
+		tags = append(tags, string(tag))
+	}
+	return tags
+}
+
+func (s *store) readStates(ctx context.Context, carts ...*cart) error {
+	var reads [][]string
+	for _, c := range carts {
+		read := func(tag, infix string) {
+			reads = append(reads, []string{"GETRANGE", tag + infix + c.name, "0", "3"}, []string{"PTTL", "verdict/cart:" + c.name + ":" + tag})
+		}
+		read(c.list, ":order:")
+		for _, tag := range c.tags {
+			read(tag, "/cart:")
+		}
+	}
+	replies, err := s.all(ctx, reads)
+	if err != nil {
+		return err
+	}
+	for _, c := range carts {
+		var states []string
+		var notes []time.Duration
+		for range 1 + len(c.tags) {
+			states, notes = append(states, string(replies[0].Body)), append(notes, time.Duration(replies[1].N)*time.Millisecond)
+			replies = replies[2:]
+		}
+		c.record, c.marks = states[0], states[1:]
+		c.explainAbsences(notes)
+	}
+	return nil
+}
+
+// all returns a reply for each command, or the first error.
+func (s *store) all(ctx context.Context, commands [][]string) (all []value.Value, err error) {
+	for some := range slices.Chunk(commands, 256) {
+		replies, err := s.Do(ctx, some...)
+		if err != nil {
+			return nil, err
+		} else if i := slices.IndexFunc(replies, value.Value.Failed); i >= 0 {
+			return nil, engine.ServerError(replies[i].Message())
+		}
+		all = append(all, replies...)
+	}
+	return all, nil
+}
+
+func (s *store) one(ctx context.Context, words ...string) (value.Value, error) {
+	replies, err := s.all(ctx, [][]string{words})
+	if err != nil {
+		return value.Value{}, err
+	}
+	return replies[0], nil
+}
