@@ -42,10 +42,11 @@ func parseCursor(word, clusterID string, g cluster.GroupID) (feed.Position, erro
 	}
 	group, rest, _ := strings.Cut(word, "-")
 	first, rest, _ := strings.Cut(rest, "-")
-	second, issuer, whole := strings.Cut(rest, "-")
+	second, issuer, _ := strings.Cut(rest, "-")
 	index, badIndex := strconv.ParseUint(first, 10, 63)
 	skip, badSkip := strconv.ParseUint(second, 10, 32)
-	if !whole || badIndex != nil || badSkip != nil || issuer == clusterID && group != strconv.Itoa(int(g)) { // another cluster may have other groups
+	foreign := issuer != "" && issuer != clusterID // that cluster may have other groups
+	if badIndex != nil || badSkip != nil || !foreign && group != strconv.Itoa(int(g)) {
 		return feed.Position{}, errFeedCursor
 	}
 	if issuer != clusterID {
