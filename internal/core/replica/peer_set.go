@@ -78,9 +78,20 @@ func (ps *peerSet) appendsTravel() bool {
 // votersUnfit reports whether nothing commits because the voters that the leader
 // reaches cannot write, while a successor might reach others that can. The log was last seen to move at moved.
 func (ps *peerSet) votersUnfit(moved time.Duration) bool {
-	reached := ps.sm.Members.Count(func(m cluster.Member) bool { return ps.active(m.Replica) })
 	fit := ps.sm.Members.Count(func(m cluster.Member) bool { return ps.active(m.Replica) && !ps.of(m.Replica).unfit })
-	return ps.w.Since(moved) >= 2*ps.w.ElectionTimeout && fit < ps.sm.Members.Majority() && reached < ps.sm.Members.Size()
+	return ps.w.Since(moved) >= 2*ps.w.ElectionTimeout && fit < ps.sm.Members.Majority() && ps.othersReachMore()
+}
+
+// othersReachMore reports whether a voter that the leader hears may reach one that it does not.
+func (ps *peerSet) othersReachMore() bool {
+	for missing := range ps.sm.Members.Voters() {
+		for m := range ps.sm.Members.Voters() {
+			if !ps.active(missing.Replica) && m.Replica != ps.id && ps.active(m.Replica) && !ps.w.Health.SuspectedBy(m.Node, missing.Node) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // successor returns the fit voter with the longest log, or nil. stalled says that the leader's only trouble is a stalled disk.
