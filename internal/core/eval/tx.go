@@ -35,8 +35,8 @@ func (t *Tx) begin(view kv.View, asOf int64) {
 // Get returns a key, which may be absent. Its value must not be modified, and is good until the function returns.
 func (t *Tx) Get(key []byte) kv.Key { return t.get(key) }
 
-// Time returns group time, in Unix milliseconds.
-func (t *Tx) Time() int64 { return t.rules.Time }
+// Time returns the time by most voters' clocks, in Unix milliseconds. Unlike group time, it can fall.
+func (t *Tx) Time() int64 { return t.rules.Time - t.rules.Excess }
 
 // Stopwatch returns the clock of deadlines, in milliseconds.
 func (t *Tx) Stopwatch() int64 { return t.rules.Stopwatch }

@@ -9,6 +9,7 @@ import (
 type clocks struct {
 	time, floor, mark int64
 	stopwatch         int64 // in milliseconds
+	excess            int64 // of the last entry
 	retention         retention
 	level             cluster.Level // whose rules the last entry follows
 }
@@ -19,7 +20,7 @@ func (c *clocks) advance(at Stamp) (risen bool) {
 	if c.level < cluster.RisingLevel || at.Level > c.level {
 		c.level = at.Level
 	}
-	c.time = max(c.time, at.Time)
+	c.time, c.excess = max(c.time, at.Time), at.Excess
 	c.stopwatch = max(c.stopwatch, at.Reading())
 	c.retention.advance(c.time, at.Retention)
 	if c.retention.inForce != 0 {
@@ -35,4 +36,26 @@ func (c *clocks) advance(at Stamp) (risen bool) {
 
 func (c *clocks) expired(id outcome.ID) bool {
 	return id.Time() < c.floor || id.Time() < c.mark && id.Brief()
+}
+
+const (
+	excessTag  = 'x'
+	excessSize = 8
+)
+
+// copyExcess reports whether the excess, if there is one, has been copied.
+func (p *Snapshot) copyExcess(c *chunker) bool {
+	if p.excess != 0 && c.fits(excessSize) {
+		c.item(excessTag, uint64(p.excess))
+		p.excess = 0
+	}
+	return p.excess == 0
+}
+
+func (l *Loader) excess(b []byte) (rest []byte, err error) {
+	if len(b) < excessSize {
+		return nil, errShort
+	}
+	l.state.excess = int64(le.Uint64(b))
+	return b[excessSize:], nil
 }

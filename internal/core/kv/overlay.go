@@ -57,7 +57,7 @@ func (o *Overlay) Begin(index uint64, at Stamp) {
 	o.old.prefetch()
 	o.advance(at)
 	o.index, o.young.last = index, index
-	o.rules = Rules{o.time, o.stopwatch, o.level, at.Short, at.Full, at.MarksSums, true}
+	o.rules = Rules{o.time, o.excess, o.stopwatch, o.level, at.Short, at.Full, at.MarksSums, true}
 	if at.Level == 0 || at.Short.Has(room.Outcomes|room.Reserve|room.Brief) { // which raises thresholds
 		o.GiveUp()
 	}

@@ -38,7 +38,7 @@ type View interface {
 
 // Rules are the clocks and limits under which an entry's commands are evaluated. See [Stamp].
 type Rules struct {
-	Time, Stopwatch int64
+	Time, Excess, Stopwatch int64
 
 	Level          cluster.Level
 	Short          room.Shortage
@@ -119,7 +119,7 @@ func (s *State) getAt(key []byte, stopwatch int64) Key {
 
 // Rules implements [View].
 func (s *State) Rules() Rules {
-	return Rules{s.time, s.stopwatch, s.level, s.short, s.full, s.marksSums, s.keys.creations.kept}
+	return Rules{s.time, s.excess, s.stopwatch, s.level, s.short, s.full, s.marksSums, s.keys.creations.kept}
 }
 
 // LastCreation implements [View].
