@@ -275,3 +275,13 @@ func BenchmarkReserveAndClaim(b *testing.B) {
 		})
 	}
 }
+
+func TestATxnMayDeleteAPoolAndThenSetItsKey(t *testing.T) {
+	newGroup().expect(t,
+		"POOLLIMIT p 5 -> +OK",
+		"TXN THEN SET k 1 SET p closed DEL p -> -WRONGTYPE…",
+		"EXISTS k p -> :1",
+		"TXN THEN DEL p SET p closed -> :1",
+		"STRLEN p -> :6",
+	)
+}

@@ -4,9 +4,12 @@ import (
 	"iter"
 	"strconv"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/tallyhoe/verdict/internal/core/lua"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/effect"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/model/syntax"
 	"github.com/tallyhoe/verdict/internal/model/value"
 )
@@ -19,10 +22,17 @@ func init() {
 // Scripts returns what the scripts of the last Run have used.
 func (e *Evaluator) Scripts() *lua.Budget { return &e.tx.scripts }
 
+// SetID gives e the request ID of the next write, on which the random numbers of its scripts depend.
+func (e *Evaluator) SetID(id outcome.ID) { e.tx.id = id }
+
 // EVAL script numkeys key… arg…
 func runScript(t *Tx, args [][]byte, readOnly bool) value.Value {
 	keys, _ := syntax.ScriptKeys(args)
 	s := lua.Script{Source: args[1], Keys: args[keys.First : keys.Last+1], Args: args[keys.Last+1:], Seed: uint64(t.Time())<<24 ^ t.version()}
+	s.Unrevised = t.rules.Level < cluster.LuaLevel
+	if !s.Unrevised { // the steps so far tell the scripts of one transaction apart
+		s.Seed ^= xxh3.HashSeed(t.id[:], uint64(t.scripts.Steps()))
+	}
 	host := &scriptHost{tx: t, slot: noSlot, readOnly: readOnly}
 	if len(s.Keys) > 0 {
 		host.slot = cluster.Slot(s.Keys[0])

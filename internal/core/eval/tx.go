@@ -9,12 +9,14 @@ import (
 	"github.com/tallyhoe/verdict/internal/core/lua"
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/effect"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
 
 // A Tx is all that a command's function may touch: the keys, as its own effects so far have left them.
 // It copies what it is given. A function need not think of the memory limit, of undoing, or of its reply's size.
 type Tx struct {
 	draft
+	id    outcome.ID
 	rules kv.Rules
 	asOf  int64 // from which times to live count
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"strconv"
 
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/effect"
 	"github.com/tallyhoe/verdict/internal/model/syntax"
@@ -14,7 +15,7 @@ import (
 
 // txn evaluates a Txn: all of its steps, or none.
 func (t *Tx) txn(w command.Write) value.Value {
-	holds, failure := t.check(w)
+	holds, mistyped, failure := t.check(w)
 	if failure != 0 {
 		return value.Of(failure)
 	}
@@ -27,6 +28,11 @@ func (t *Tx) txn(w command.Write) value.Value {
 		steps++
 		if step.Op.IsCondition() {
 			continue
+		}
+		// An earlier step may have made the key a pool, or have deleted the pool that it was.
+		if (mistyped || len(t.heldChanges) > 0) && needsString(step.Op) && t.get(step.Key).Type != effect.String {
+			t.undo(before)
+			return value.Of(value.WrongType)
 		}
 		n, failure := t.perform(step)
 		if t.stopped() {
@@ -61,9 +67,9 @@ func lost(w command.Write) value.Value {
 	return value.Int(0)
 }
 
-// check tests w's conditions, and looks for any step that must fail.
+// check tests w's conditions, and looks for any step that must fail, or whose key has the wrong type so far.
 // As in Redis, an impossible deadline is an error whatever the conditions say.
-func (t *Tx) check(w command.Write) (holds bool, failure value.Kind) {
+func (t *Tx) check(w command.Write) (holds, mistyped bool, failure value.Kind) {
 	holds = true
 	for step := range w.Steps() {
 		t.charge(keyWork)
@@ -71,20 +77,23 @@ func (t *Tx) check(w command.Write) (holds bool, failure value.Kind) {
 			panic(unknown("operation", uint8(step.Op)))
 		}
 		if _, ok := t.Deadline(step.N); !ok && (step.Op == command.Set || step.Op == command.Expire) {
-			return false, value.Overflow
+			return false, false, value.Overflow
 		}
 		switch {
 		case !holds:
 		case step.Op.IsCondition():
 			holds, failure = t.test(step)
 		case needsString(step.Op) && t.get(step.Key).Type != effect.String:
-			failure = value.WrongType
+			mistyped = true
+			if t.rules.Level < cluster.RetypeLevel {
+				failure = value.WrongType
+			}
 		}
 		if failure != 0 {
-			return false, failure
+			return false, false, failure
 		}
 	}
-	return holds, 0
+	return holds, mistyped, 0
 }
 
 func needsString(op command.Op) bool {
@@ -121,8 +130,6 @@ func (t *Tx) test(step command.Step) (holds bool, failure value.Kind) {
 func (t *Tx) perform(step command.Step) (int64, value.Kind) {
 	e := effect.Effect{Kind: effect.Delete, Key: step.Key}
 	switch {
-	case len(t.heldChanges) > 0 && needsString(step.Op) && t.get(step.Key).Type != effect.String:
-		return 0, value.WrongType // an earlier step has made it a pool
 	case step.Op == command.Reserve:
 		return t.reserve(step)
 	case step.Op == command.Claim || step.Op == command.Unreserve:

@@ -30,6 +30,7 @@ func init() {
 	globals["cjson"] = library(builtins{"encode": encodeJSON, "decode": decodeJSON}, entry{"null", null{}})
 	globals["redis"] = library(redisFunctions, redisConstants...)
 	globals["server"] = globals["redis"] // Valkey's name
+	addToLibraries()
 }
 
 func library(functions builtins, constants ...entry) *table {
@@ -59,6 +60,12 @@ var baseFunctions = builtins{
 		return a.values[:1]
 	},
 	"getmetatable": func(a arguments) []any {
+		if _, ok := a.at(0).(string); ok && !a.unrevised {
+			a.bad(0, "a script cannot have the metatable of strings")
+		}
+		if shown := metamethod(a.at(0), "__metatable"); shown != nil && !a.unrevised {
+			return results(shown)
+		}
 		if tb, ok := a.at(0).(*table); ok && tb.meta != nil {
 			return results(tb.meta)
 		}
@@ -69,6 +76,9 @@ var baseFunctions = builtins{
 		meta, ok := a.at(1).(*table)
 		a.expect(ok || a.at(1) == nil, 1, "nil or table")
 		a.checkWritable(tb)
+		if metamethod(tb, "__metatable") != nil && !a.unrevised {
+			a.fail("cannot change a protected metatable")
+		}
 		tb.meta = meta
 		return results(tb)
 	},
@@ -143,6 +153,9 @@ func toNumber(a arguments) []any {
 	}
 	s := a.string(0)
 	a.step(numberSteps + len(s))
+	if !a.unrevised {
+		return results(parseUnsigned(s, base))
+	}
 	s = strings.Trim(s, spaces)
 	if base == 16 {
 		s = strings.TrimPrefix(s, "0x")
@@ -152,6 +165,26 @@ func toNumber(a arguments) []any {
 		return results(nil)
 	}
 	return results(float64(n))
+}
+
+// parseUnsigned is C's strtoul, or nil unless that takes all of s.
+func parseUnsigned(s string, base int) any {
+	s, negative := cutSign(strings.Trim(beforeZero(s), spaces))
+	if base == 16 && (strings.HasPrefix(s, "0x") || strings.HasPrefix(s, "0X")) {
+		s = s[2:]
+	}
+	isNoDigit := func(r rune) bool {
+		_, err := strconv.ParseUint(string(r), base, 8)
+		return err != nil
+	}
+	if s == "" || strings.ContainsFunc(s, isNoDigit) {
+		return nil
+	}
+	n, tooLarge := strconv.ParseUint(s, base, 64)
+	if negative && tooLarge == nil {
+		n = -n
+	}
+	return float64(n)
 }
 
 func ipairsNext(a arguments) []any {

@@ -175,7 +175,7 @@ func (d *decoder) value(depth int) any {
 	}
 	rest := strings.TrimLeft(d.rest, "+-.0123456789eE")
 	n, ok := d.toNumber(d.rest[:len(d.rest)-len(rest)])
-	d.require(ok, "value")
+	d.require(ok && (d.unrevised || d.rest[0] != '.'), "value")
 	d.rest = rest
 	return n
 }

@@ -32,8 +32,8 @@ func (c *compiler) expression(e ast.Expr) expression {
 	case *ast.TableExpr:
 		return c.constructor(e)
 	case *ast.AttrGetExpr:
-		object, key := c.expression(e.Object), c.expression(e.Key)
-		return func(f *frame) any { return f.index(object(f), key(f)) }
+		both := c.operands(e.Object, e.Key)
+		return func(f *frame) any { return f.index(both.of(f)) }
 	case *ast.LogicalOpExpr:
 		a, b, decisive := c.expression(e.Lhs), c.expression(e.Rhs), e.Operator == "or"
 		return func(f *frame) any {
@@ -43,14 +43,17 @@ func (c *compiler) expression(e ast.Expr) expression {
 			return b(f)
 		}
 	case *ast.RelationalOpExpr:
-		return comparison(e.Operator, c.expression(e.Lhs), c.expression(e.Rhs))
+		return comparison(e.Operator, c.operands(e.Lhs, e.Rhs))
 	case *ast.StringConcatOpExpr:
 		a, b := c.expression(e.Lhs), c.expression(e.Rhs)
 		return func(f *frame) any { return f.concat(a(f), b(f)) }
 	case *ast.ArithmeticOpExpr:
-		a, b, op := c.expression(e.Lhs), c.expression(e.Rhs), operators[e.Operator]
+		both, op := c.operands(e.Lhs, e.Rhs), operators[e.Operator]
 		c.nodes += op.steps
-		return func(f *frame) any { return f.arithmetic(&op, a(f), b(f)) }
+		return func(f *frame) any {
+			a, b := both.of(f)
+			return f.arithmetic(&op, a, b)
+		}
 	case *ast.UnaryMinusOpExpr:
 		a := c.expression(e.Expr)
 		return func(f *frame) any {
@@ -80,19 +83,42 @@ func (c *compiler) number(e *ast.NumberExpr) expression {
 	return constant(n)
 }
 
-func comparison(operator string, a, b expression) expression {
-	orEqual := len(operator) == 2
+// operands are those of an operator that Lua gives a local variable itself, and not a copy.
+type operands struct {
+	a, b  expression
+	local *variable // that a is, or nil
+}
+
+func (c *compiler) operands(a, b ast.Expr) *operands {
+	o := &operands{a: c.expression(a), b: c.expression(b)}
+	if name, ok := a.(*ast.IdentExpr); ok {
+		o.local, _ = c.resolve(a, name.Value)
+	}
+	return o
+}
+
+func (o *operands) of(f *frame) (a, b any) {
+	a, b = o.a(f), o.b(f)
+	if o.local != nil && o.local.captured && !f.unrevised { // a call in b may have set it
+		a = o.a(f)
+	}
+	return a, b
+}
+
+func comparison(operator string, both *operands) expression {
 	switch operator {
 	case "==":
-		return func(f *frame) any { return f.equal(a(f), b(f)) }
+		return func(f *frame) any { return f.equal(both.of(f)) }
 	case "~=":
-		return func(f *frame) any { return !f.equal(a(f), b(f)) }
-	case "<", "<=":
-		return func(f *frame) any { return f.less(a(f), b(f), orEqual) }
+		return func(f *frame) any { return !f.equal(both.of(f)) }
 	}
+	orEqual, reversed := len(operator) == 2, operator[0] == '>'
 	return func(f *frame) any {
-		x := a(f)
-		return f.less(b(f), x, orEqual)
+		a, b := both.of(f)
+		if reversed {
+			a, b = b, a
+		}
+		return f.less(a, b, orEqual)
 	}
 }
 

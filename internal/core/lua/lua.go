@@ -34,6 +34,9 @@ type Script struct {
 	Source     []byte
 	Keys, Args [][]byte
 	Seed       uint64 // for math.random
+
+	// Unrevised keeps the differences from Redis that scripts had below level 10, since a log may hold such a script.
+	Unrevised bool
 }
 
 // A thread is the state of one run.
@@ -42,6 +45,7 @@ type thread struct {
 	host       Host
 	keys, args *table
 	random     uint64
+	unrevised  bool
 	line       int
 	depth      int      // of calls
 	words      [][]byte // of the last command
@@ -50,7 +54,7 @@ type thread struct {
 
 // Run runs s, and returns its reply or an error. The caller must drop the effects of a script that fails.
 func Run(s Script, host Host, budget *Budget) (reply value.Value) {
-	t := &thread{Budget: budget, host: host, random: s.Seed}
+	t := &thread{Budget: budget, host: host, random: s.Seed, unrevised: s.Unrevised}
 	defer func() {
 		if cause := recover(); cause != nil {
 			reply = t.failure(cause)

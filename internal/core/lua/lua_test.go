@@ -19,11 +19,13 @@ func (echo) Call(args [][]byte) (value.Value, Cost) {
 	return value.BytesOf(last), Cost{Written: len(last)}
 }
 
-func run(source string) (reply string, steps int) {
+func run(source string) (reply string, steps int) { return runAs(source, false) }
+
+func runAs(source string, unrevised bool) (reply string, steps int) {
 	watchdog := time.AfterFunc(20*time.Second, func() { panic(fmt.Sprintf("this script does not end: %.200s", source)) })
 	defer watchdog.Stop()
 	var b Budget
-	v := Run(Script{Source: []byte(source), Keys: [][]byte{[]byte("k")}, Args: [][]byte{[]byte("a")}}, echo{}, &b)
+	v := Run(Script{Source: []byte(source), Keys: [][]byte{[]byte("k")}, Args: [][]byte{[]byte("a")}, Unrevised: unrevised}, echo{}, &b)
 	return show(v), b.Steps()
 }
 
@@ -63,16 +65,18 @@ func redisCases(t testing.TB) (cases [][2]string) {
 }
 
 func TestScriptsReplyAsInRedis(t *testing.T) {
-	total := 0
-	for _, c := range redisCases(t) {
-		got, steps := run(c[0])
-		if got != c[1] {
-			t.Errorf("%s\n got %s\nwant %s", c[0], got, c[1])
+	for unrevised, want := range map[bool]int{true: 107272, false: 107472} {
+		total := 0
+		for _, c := range redisCases(t) {
+			got, steps := runAs(c[0], unrevised)
+			if got != c[1] {
+				t.Errorf("%s\n got %s\nwant %s", c[0], got, c[1])
+			}
+			total += steps
 		}
-		total += steps
-	}
-	if want := 107272; total != want {
-		t.Errorf("the scripts took %d steps, not %d; costs belong to the log's format", total, want)
+		if total != want {
+			t.Errorf("the scripts took %d steps, not %d; costs belong to the log's format", total, want)
+		}
 	}
 }
 
@@ -84,7 +88,7 @@ func TestNothingShowsTheMachineThatRunsAScript(t *testing.T) {
 		`return string.format('%.17g %.17g %.17g', math.exp(0.3), math.log(7), 3^2.2)`:               "'1.3498588075760032 1.945910149055313 11.211578456539655'",
 		`return {math.random(1000), math.random(1000), redis.call('x', 0.1), redis.call('x', 2^40)}`: "[536 701 '0.10000000000000001' '1099511627776']",
 	} {
-		if got, _ := run(source); got != want {
+		if got, _ := runAs(source, true); got != want {
 			t.Errorf("%s\n got %s\nwant %s", source, got, want)
 		}
 	}

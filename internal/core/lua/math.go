@@ -7,7 +7,7 @@ import (
 )
 
 // Go's Exp, Log and Pow differ in their last bit between processors. Those here are series, in which
-// each product is converted to float64, which forbids fusing it with a sum. They are good to about 14 digits.
+// each product is converted to float64, which forbids fusing it with a sum. They are good to about 14 digits; see precise.go.
 
 const seriesSteps = 20
 
@@ -103,17 +103,23 @@ var mathFunctions = builtins{
 	"ceil":  unary(math.Ceil, 0),
 	"floor": unary(math.Floor, 0),
 	"sqrt":  unary(math.Sqrt, 0),
-	"exp":   unary(exp, seriesSteps),
-	"log":   unary(log, seriesSteps),
-	"log10": unary(log10, seriesSteps),
+	"exp":   series(exp, preciseExp),
+	"log":   series(log, preciseLog),
+	"log10": series(log10, preciseLog10),
 	"max":   extreme(func(n, best float64) bool { return n > best }),
 	"min":   extreme(func(n, best float64) bool { return n < best }),
 	"fmod":  remainder,
 	"mod":   remainder,
-	"modf":  func(a arguments) []any { return results(math.Modf(a.number(0))) },
+	"modf": func(a arguments) []any {
+		whole, fraction := math.Modf(a.number(0))
+		if math.IsInf(whole, 0) && !a.unrevised {
+			fraction = math.Copysign(0, whole)
+		}
+		return results(whole, fraction)
+	},
 	"pow": func(a arguments) []any {
 		a.step(seriesSteps)
-		return results(power(a.number(0), a.number(1)))
+		return results(a.raiseTo(a.number(0), a.number(1)))
 	},
 	"random": random,
 	"randomseed": func(a arguments) []any {
@@ -149,7 +155,13 @@ func random(a arguments) []any {
 	return results(float64(low + int(z%uint64(high-low+1))))
 }
 
-func (a arguments) word(i int) uint32 { return uint32(toInteger(math.RoundToEven(a.number(i)))) }
+func (a arguments) word(i int) uint32 {
+	n := a.number(i)
+	if a.unrevised || math.IsNaN(n) {
+		return uint32(toInteger(math.RoundToEven(n)))
+	}
+	return uint32(math.Float64bits(n + (1<<52 + 1<<51))) // as Redis's library does
+}
 
 func signed(word uint32) []any { return results(float64(int32(word))) }
 

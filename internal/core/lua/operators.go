@@ -68,6 +68,19 @@ func parseNumber(s string) (float64, bool) {
 	return n, err == nil || math.IsInf(n, 0)
 }
 
+// beforeZero returns as much of s as a function in C would see.
+func beforeZero(s string) string {
+	s, _, _ = strings.Cut(s, "\x00")
+	return s
+}
+
+func cutSign(s string) (rest string, negative bool) {
+	if rest, negative = strings.CutPrefix(s, "-"); negative {
+		return rest, true
+	}
+	return strings.TrimPrefix(s, "+"), false
+}
+
 // mayBeSlow reports whether parsing s may need long arithmetic.
 func mayBeSlow(s string) bool {
 	e := strings.IndexAny(s, "eE")
@@ -83,6 +96,13 @@ func (t *thread) toNumber(v any) (float64, bool) {
 		t.step(numberSteps + len(v))
 		if mayBeSlow(v) {
 			t.step(extremeSteps)
+		}
+		if t.unrevised {
+			return parseNumber(v)
+		}
+		v = strings.Trim(beforeZero(v), spaces)
+		if unsigned, _ := cutSign(v); strings.EqualFold(unsigned, "nan") {
+			v = unsigned
 		}
 		return parseNumber(v)
 	}
@@ -117,7 +137,7 @@ func (t *thread) handle(event, verb string, a, b, culprit any) any {
 type operator struct {
 	event string
 	steps int
-	apply func(a, b float64) float64
+	apply func(a, b float64) float64 // nil for a power
 }
 
 var operators = map[string]operator{
@@ -126,7 +146,7 @@ var operators = map[string]operator{
 	"*": {"__mul", 1, func(a, b float64) float64 { return a * b }},
 	"/": {"__div", 1, func(a, b float64) float64 { return a / b }},
 	"%": {"__mod", 1, func(a, b float64) float64 { return a - float64(math.Floor(a/b)*b) }},
-	"^": {"__pow", seriesSteps, power},
+	"^": {"__pow", seriesSteps, nil},
 }
 
 var negation = operator{"__unm", 1, func(a, _ float64) float64 { return -a }}
@@ -135,7 +155,9 @@ func (t *thread) arithmetic(op *operator, a, b any) any {
 	x, ok := t.toNumber(a)
 	culprit := a
 	if ok {
-		if y, ok := t.toNumber(b); ok {
+		if y, ok := t.toNumber(b); ok && op.apply == nil {
+			return t.raiseTo(x, y)
+		} else if ok {
 			return op.apply(x, y)
 		}
 		culprit = b
@@ -192,6 +214,12 @@ func (t *thread) less(a, b any, orEqual bool) bool {
 		event = "__le"
 	}
 	handler := metamethod(a, event)
+	if !t.unrevised && handler != metamethod(b, event) {
+		handler = nil
+	}
+	if lt := metamethod(a, "__lt"); handler == nil && orEqual && !t.unrevised && lt != nil {
+		return !t.less(b, a, false)
+	}
 	if handler == nil {
 		t.fail("attempt to compare %s with %s", typeName(a), typeName(b))
 	}

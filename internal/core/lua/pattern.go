@@ -6,9 +6,9 @@ import "strings"
 // s is always an offset in the subject, and p one in the pattern. An end of -1 means no match.
 type matcher struct {
 	*thread
-	subject, pattern string
-	anchored         bool
-	spans            []span
+	subject, pattern  string
+	anchored, hasZero bool
+	spans             []span
 }
 
 // A span is a capture.
@@ -24,11 +24,18 @@ func (a arguments) matcher() *matcher {
 	a.step(callSteps)
 	m := &matcher{thread: a.thread, subject: a.string(0)}
 	m.pattern, m.anchored = strings.CutPrefix(a.string(1), "^")
+	if !a.unrevised {
+		a.scan(len(m.pattern))
+		m.hasZero = strings.Contains(m.pattern, "\x00")
+	}
 	return m
 }
 
 // search returns the first match from an offset on, or a start of -1.
 func (m *matcher) search(from int) (start, end int) {
+	if m.hasZero {
+		m.fail("a pattern cannot hold a zero byte, at which Redis would cut it off; use %%z")
+	}
 	for ; from <= len(m.subject); from++ {
 		m.spans = m.spans[:0]
 		if end := m.match(from, 0, 0); end >= 0 {

@@ -151,6 +151,9 @@ func (t *thread) tableReply(tb *table, depth int) value.Value {
 		}
 		return value.WithBody(value.Status, []byte(oneLine(text)))
 	}
+	if !t.unrevised && isRESP3(tb) {
+		t.fail("a reply cannot be a double, map, set, big_number or verbatim_string: scripts have only RESP2")
+	}
 	if depth == maxReplyDepth {
 		t.fail("the reply has arrays nested over %d deep", maxReplyDepth)
 	}
@@ -167,6 +170,13 @@ func (t *thread) tableReply(tb *table, depth int) value.Value {
 		}
 	}
 	return value.WithBody(value.Array, body)
+}
+
+// isRESP3 reports whether Redis would take tb for a reply of a type that RESP2 lacks.
+func isRESP3(tb *table) bool {
+	has := func(field, kind string) bool { return typeName(tb.get(field)) == kind }
+	return len(tb.entries) > 0 &&
+		(has("double", "number") || has("map", "table") || has("set", "table") || has("big_number", "string") || has("verbatim_string", "table"))
 }
 
 var lineBreaks = strings.NewReplacer("\r", " ", "\n", " ")

@@ -138,15 +138,15 @@ func (d directive) apply(a arguments, i int) string {
 	a.step(2 * numberSteps)
 	switch d.verb {
 	case 'd', 'i':
-		return d.sprint('d', toInteger(a.number(i)))
+		return d.integer(a, 'd', toInteger(a.number(i)))
 	case 'u':
-		return d.sprint('d', uint64(toInteger(a.number(i))))
+		return d.integer(a, 'd', a.unsigned(i))
 	case 'o', 'x', 'X':
-		return d.sprint(d.verb, uint64(toInteger(a.number(i))))
+		return d.integer(a, d.verb, a.unsigned(i))
 	case 'e', 'E', 'f', 'g', 'G':
 		n := a.number(i)
 		if math.IsNaN(n) || math.IsInf(n, 0) {
-			return d.pad(formatNumber(n))
+			return d.pad(d.notFinite(a, n))
 		}
 		if d.precision < 0 {
 			d.precision = 6
@@ -155,7 +155,7 @@ func (d directive) apply(a arguments, i int) string {
 		a.step(4*numberSteps + 4*max(exponent, -exponent))
 		return d.sprint(d.verb, n)
 	case 'c':
-		return d.pad(string([]byte{byte(a.integer(i))}))
+		return d.pad(a.withoutZero(i, string([]byte{byte(a.integer(i))})))
 	case 'q':
 		s := a.string(i)
 		a.step(len(s))
@@ -165,10 +165,76 @@ func (d directive) apply(a arguments, i int) string {
 		if d.precision >= 0 {
 			s = s[:min(len(s), d.precision)]
 		}
-		return d.pad(s)
+		if len(s) >= 100 { // which Lua copies whole
+			return s
+		}
+		return d.pad(a.withoutZero(i, s))
 	}
 	a.fail("invalid option to 'format'")
 	return ""
+}
+
+// unsigned converts an argument as C does on x86-64.
+func (a arguments) unsigned(i int) uint64 {
+	n := a.number(i)
+	if n >= 1<<63 && !a.unrevised {
+		return uint64(toInteger(n-1<<63)) ^ 1<<63
+	}
+	return uint64(toInteger(n))
+}
+
+// withoutZero returns s, the text of argument i, unless Redis would silently lose a part of it.
+func (a arguments) withoutZero(i int, s string) string {
+	if !a.unrevised && beforeZero(s) != s {
+		a.bad(i, "it has a zero byte, at which Redis would cut it off; use ..")
+	}
+	return s
+}
+
+// sign returns what goes before a signed number.
+func (d directive) sign(negative bool) string {
+	switch {
+	case negative:
+		return "-"
+	case strings.Contains(d.flags, "+"):
+		return "+"
+	case strings.Contains(d.flags, " "):
+		return " "
+	}
+	return ""
+}
+
+func (d directive) notFinite(a arguments, n float64) string {
+	if a.unrevised {
+		return formatNumber(n)
+	}
+	text := d.sign(n < 0) + formatNumber(math.Abs(n))
+	if d.verb == 'E' || d.verb == 'G' {
+		return strings.ToUpper(text)
+	}
+	return text
+}
+
+// integer formats an int64 or a uint64 as C does. Package fmt differs in its signs and prefixes.
+func (d directive) integer(a arguments, verb byte, n any) string {
+	if a.unrevised {
+		return d.sprint(verb, n)
+	}
+	digits, negative := cutSign(directive{precision: d.precision}.sprint(verb, n))
+	var prefix string
+	switch _, signed := n.(int64); {
+	case signed:
+		prefix = d.sign(negative)
+	case !strings.Contains(d.flags, "#") || verb == 'd':
+	case verb == 'o' && !strings.HasPrefix(digits, "0"):
+		prefix = "0"
+	case verb != 'o' && n != uint64(0):
+		prefix = "0" + string(rune(verb))
+	}
+	if d.precision < 0 && strings.Contains(d.flags, "0") && !strings.Contains(d.flags, "-") {
+		prefix += strings.Repeat("0", max(d.width-len(prefix)-len(digits), 0))
+	}
+	return d.pad(prefix + digits)
 }
 
 func (d directive) sprint(verb byte, number any) string {
@@ -199,7 +265,7 @@ func (a arguments) start(s string, i int) int {
 func find(a arguments) []any {
 	m := a.matcher()
 	from := a.start(m.subject, 2)
-	if truth(a.at(3)) {
+	if truth(a.at(3)) || !a.unrevised && m.isPlain() {
 		return findPlain(a, m.subject, a.string(1), from)
 	}
 	start, end := m.search(from)
@@ -207,6 +273,12 @@ func find(a arguments) []any {
 		return results(nil)
 	}
 	return append(results(float64(start+1), float64(end)), m.captured()...)
+}
+
+// isPlain reports whether the pattern has no special character. Only with a ) or a zero byte does that matter.
+func (m *matcher) isPlain() bool {
+	m.step(len(m.pattern) / 16)
+	return !m.anchored && strings.ContainsAny(m.pattern, ")\x00") && !strings.ContainsAny(beforeZero(m.pattern), "^$*+?.([%-")
 }
 
 func findPlain(a arguments, s, wanted string, from int) []any {

@@ -18,6 +18,8 @@ type table struct {
 	index   map[any]int
 	meta    *table
 	frozen  bool // it is a library, which all runs share
+
+	additions *table // to a library: see addToLibraries
 }
 
 type entry struct{ key, value any }
@@ -98,7 +100,11 @@ func (t *thread) hash(key any) {
 
 func (t *thread) rawGet(tb *table, key any) any {
 	t.hash(key)
-	return tb.get(key)
+	v := tb.get(key)
+	if v == nil && tb.additions != nil && !t.unrevised {
+		return tb.additions.get(key)
+	}
+	return v
 }
 
 func (t *thread) rawSet(tb *table, key, v any) {

@@ -205,6 +205,7 @@ func (f *Forecast) write(dst []byte, id outcome.ID, w command.Write, admitted bo
 
 func (f *Forecast) evaluate(dst []byte, id outcome.ID, w command.Write) (_ []byte, body int) {
 	o := &f.overlay
+	f.eval.SetID(id)
 	effects, reply := f.eval.RunWithinLimit(o, w)
 	scripts := f.eval.Scripts()
 	if scripts.Steps() > 0 {

@@ -39,6 +39,7 @@ func (m *Machine) write(o *outcome.Outcome, id outcome.ID, w command.Write, offs
 		*o = known
 		return false
 	}
+	m.eval.SetID(id)
 	if why := s.Refuse(id, voidReason(w), func(version uint64) kv.Priority { return m.priority(w, version) }); why != 0 {
 		*o = outcome.Refusal(why)
 		return false

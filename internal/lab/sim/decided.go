@@ -29,6 +29,7 @@ func (s sentWrites) note(w command.Write) {
 func (c *referenceLog) whole(id outcome.ID, decided command.Write) command.Write {
 	c.s.mark("log.decided")
 	var e eval.Evaluator
+	e.SetID(id)
 	for _, w := range c.s.sent[decided.Hash()] {
 		effects, reply := e.Run(c.state, w)
 		if bytes.Equal(command.AppendDecided(nil, w.Hash(), effects, reply), decided) {
