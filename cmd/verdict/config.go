@@ -32,9 +32,10 @@ The number must be at least 3, before and after.`,
 		Example: "  verdict config\n  verdict config set retention 15m\n  verdict config set replicas 5",
 	}
 	r := newSlowRemote(cmd, 2*time.Minute)
+	crowdZones := cmd.Flags().Bool("crowd-zones", false, "set replicas even if one zone then has half of a group's replicas")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if len(args) == 3 && args[0] == "set" && args[1] == "replicas" {
-			return setReplicas(cmd, r, args[2])
+			return setReplicas(cmd, r, args[2], *crowdZones)
 		}
 		req, err := parseConfigArgs(args)
 		if err != nil {
@@ -53,12 +54,12 @@ The number must be at least 3, before and after.`,
 	root.AddCommand(cmd)
 }
 
-func setReplicas(cmd *cobra.Command, r *remote, value string) error {
+func setReplicas(cmd *cobra.Command, r *remote, value string, crowdZones bool) error {
 	replicas, err := strconv.Atoi(value)
 	if err != nil {
 		return fmt.Errorf("replicas %q: give a whole number such as 5", value)
 	}
-	o := orderer{remote: r, Order: server.Order{Replicas: replicas}}
+	o := orderer{remote: r, Order: server.Order{Replicas: replicas, CrowdZones: crowdZones}}
 	return o.send(cmd, "resize")
 }
 

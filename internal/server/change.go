@@ -25,6 +25,10 @@ type Change struct {
 	Replaces   string         `json:"replaces,omitempty"`
 	ReplacesID cluster.NodeID `json:"replaces_id,omitempty"`
 
+	// A change for two nodes at once. The group's next change, which names the partner, completes it for both.
+	Partner   string         `json:"partner,omitempty"`
+	PartnerID cluster.NodeID `json:"partner_id,omitempty"`
+
 	Outcome  string            `json:"outcome,omitempty"`
 	Position *outcome.Position `json:"position,omitempty"`
 	Reason   string            `json:"reason,omitempty"`
@@ -35,6 +39,9 @@ func (c Change) op() command.ChangeOp { return command.ChangeNamed(c.Op) }
 func (c Change) write() command.Write {
 	if c.ReplacesID != 0 {
 		return command.NewSwap(c.NodeID, c.ReplacesID)
+	}
+	if c.PartnerID != 0 {
+		return command.NewPair(c.op(), c.NodeID, c.PartnerID)
 	}
 	return command.NewChange(c.op(), c.NodeID)
 }

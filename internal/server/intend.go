@@ -21,7 +21,7 @@ type Order struct {
 	Zone   string            `json:"zone,omitempty"` // prefer; empty for none
 
 	Replicas   int  `json:"replicas,omitempty"`    // resize
-	CrowdZones bool `json:"crowd_zones,omitempty"` // drain: also if more of a group's replicas then share a zone
+	CrowdZones bool `json:"crowd_zones,omitempty"` // drain, resize: also if more of a group's replicas then share a zone
 }
 
 // A Plan is the reply to an [Order]. The controller carries it out.
@@ -128,7 +128,7 @@ func (e *mapEditor) rebalance(ctx context.Context, o Order) (Plan, error) {
 
 func (e *mapEditor) resize(ctx context.Context, o Order) (Plan, error) {
 	return e.intend(ctx, o, func(m *cluster.Map, v placement.View) (*cluster.Map, error) {
-		return placement.Resize(m, v, o.Replicas)
+		return placement.Resize(m, v, o.Replicas, o.CrowdZones)
 	}, func(*cluster.Map, *cluster.Group) bool { return true })
 }
 

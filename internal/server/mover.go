@@ -108,6 +108,9 @@ func changeFor(m *cluster.Map, step placement.Step, id outcome.ID) Change {
 	if step.Replaces != 0 {
 		c.Replaces, c.ReplacesID = placement.NodeName(m, step.Replaces), step.Replaces
 	}
+	if step.Partner != 0 {
+		c.Partner, c.PartnerID = placement.NodeName(m, step.Partner), step.Partner
+	}
 	return c
 }
 
@@ -128,12 +131,12 @@ func (mv *mover) settle(ctx context.Context, c Change) {
 	}
 }
 
-// carryOut returns c with its outcome and, if that has begun a swap, the removal that has ended it.
+// carryOut returns c with its outcome and, if that has begun a joint consensus, the change that has ended it.
 func (mv *mover) carryOut(ctx context.Context, c Change) ([]Change, error) {
 	c, err := mv.changer.submit(ctx, c, false, 0)
-	if err != nil || c.ReplacesID == 0 || c.Position == nil {
+	if err != nil || c.ReplacesID == 0 && c.PartnerID == 0 || c.Position == nil {
 		return []Change{c}, err
 	}
-	removal, err := mv.changer.recall(ctx, c, changeHistory.removalAfter)
-	return []Change{c, removal}, err
+	end, err := mv.changer.recall(ctx, c, changeHistory.endAfter)
+	return []Change{c, end}, err
 }

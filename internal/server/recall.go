@@ -41,14 +41,17 @@ func (h changeHistory) outcomeOf(c Change) (_ Change, ok bool) {
 	return c, true
 }
 
-// removalAfter is outcomeOf for the removal that ends a committed swap. No other change can come between the two.
-func (h changeHistory) removalAfter(swap Change) (_ Change, ok bool) {
-	removal := Change{Group: swap.Group, Op: command.Remove.String(), Node: swap.Replaces, NodeID: swap.ReplacesID, Outcome: outcome.Expired.String()}
-	if i := h.Find(swap.ID); i >= 0 && i+1 < len(h.List) {
-		next := h.List[i+1]
-		removal.ID, removal.Outcome, removal.Position = next.ID, outcome.Committed.String(), &next.Position
+// endAfter is outcomeOf for the change that ends a committed swap or pair. No other change can come between the two.
+func (h changeHistory) endAfter(joint Change) (_ Change, ok bool) {
+	end := Change{Group: joint.Group, Op: command.Remove.String(), Node: joint.Replaces, NodeID: joint.ReplacesID, Outcome: outcome.Expired.String()}
+	if joint.PartnerID != 0 {
+		end.Op, end.Node, end.NodeID = joint.Op, joint.Partner, joint.PartnerID
 	}
-	return removal, h.Epoch > swap.Position.Index
+	if i := h.Find(joint.ID); i >= 0 && i+1 < len(h.List) {
+		next := h.List[i+1]
+		end.ID, end.Outcome, end.Position = next.ID, outcome.Committed.String(), &next.Position
+	}
+	return end, h.Epoch > joint.Position.Index
 }
 
 func (mc *memberChanger) giveChanges(_ context.Context, g cluster.GroupID) (changeHistory, error) {

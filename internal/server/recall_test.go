@@ -101,13 +101,13 @@ func TestTheRemovalThatEndsASwapHasItsOwnIDAndPosition(t *testing.T) {
 	g := newChangingGroup()
 	swap := Change{Op: "promote", NodeID: 4, ReplacesID: 2, ID: outcome.NewID(changeDate, 1, 1), Position: &outcome.Position{Term: 3, Index: 30}}
 	g.commit(swap)
-	if got, ok := g.history(t, changeDate).removalAfter(swap); ok {
+	if got, ok := g.history(t, changeDate).endAfter(swap); ok {
 		t.Fatalf("the group is still joint, and the removal is %+v", got)
 	}
 	removal := Change{Op: command.Remove.String(), NodeID: 2, ID: outcome.NewID(changeDate, 3, 3)}
 	g.commit(removal)
 	g.commitAnother("add-learner")
-	got, ok := g.history(t, changeDate+1).removalAfter(swap)
+	got, ok := g.history(t, changeDate+1).endAfter(swap)
 	if !ok || got.ID != removal.ID || got.NodeID != 2 || got.Outcome != "committed" || got.Position.Index != 31 {
 		t.Errorf("got %+v at %v", got, got.Position)
 	}

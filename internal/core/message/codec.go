@@ -187,7 +187,13 @@ func members(c *codec, m *cluster.Members) {
 	list(c, &m.List, func(x *cluster.Member, c *codec) {
 		number(c, &x.Replica)
 		number(c, &x.Node)
-		flag(c, &x.Learner)
+		role := m.RoleOf(*x)
+		if m.Swap.In == x.Replica || m.Swap.Out == x.Replica {
+			role = cluster.Members{}.RoleOf(*x) // a swap has its own fields, and older releases take any other role for a learner's
+		}
+		if number(c, &role); c.decoding {
+			m.SetRole(x, role)
+		}
 	})
 	number(c, &m.Swap.In)
 	number(c, &m.Swap.Out)

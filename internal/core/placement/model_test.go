@@ -122,10 +122,15 @@ func (c *model) apply(s Step) {
 	case s.Op == command.Promote && !c.down[s.Node] && s.Replaces != 0:
 		change = command.NewSwap(s.Node, s.Replaces)
 	case s.Op == command.Promote && !c.down[s.Node] && g.Members.Size() < c.m.Replicas:
-	case s.Op == command.Remove && g.Members.Joint():
+	case g.Members.Joint():
 	case s.Op == command.Remove && s.Node != g.Leader && (x.Learner || g.Members.Size() > c.m.Replicas):
 	default:
 		c.t.Fatalf("%+v is unsafe for %+v", s, g)
+	}
+	if s.Partner != 0 {
+		if change = command.NewPair(s.Op, s.Node, s.Partner); s.Partner == g.Leader || s.Op == command.Promote && c.down[s.Partner] {
+			c.t.Fatalf("%+v is unsafe for %+v", s, g)
+		}
 	}
 	next, _, valid := machine.Changed(g.Members, change, g.Members.Epoch+1)
 	if !valid {
@@ -149,8 +154,8 @@ func (c *model) round() (steps int) {
 			c.apply(s)
 			steps++
 		} else if seen := v.Group(g); seen.Members.Joint() && seen.Leader != 0 {
-			out, _ := seen.Members.ByID(seen.Members.Swap.Out)
-			c.apply(Step{Group: g, Op: command.Remove, Node: out.Node}) // as its leader does
+			op, node := machine.EndOfJoint(seen.Members).Change()
+			c.apply(Step{Group: g, Op: op, Node: node}) // as its leader does
 			steps++
 		}
 	}

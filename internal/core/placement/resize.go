@@ -13,7 +13,8 @@ import (
 const leastResizable = 3
 
 // Resize intends every group for the given number of nodes, spread over the zones.
-func Resize(m *cluster.Map, v View, replicas int) (*cluster.Map, error) {
+// Unless mayCrowd is set, it refuses to make a group depend on a zone, if it depends on none.
+func Resize(m *cluster.Map, v View, replicas int, mayCrowd bool) (*cluster.Map, error) {
 	switch {
 	case replicas == m.Replicas:
 		return m, nil
@@ -37,6 +38,9 @@ func Resize(m *cluster.Map, v View, replicas int) (*cluster.Map, error) {
 		}
 		for len(d.Group(g).Intended) > replicas {
 			d.swap(g, d.leastNeeded(g, v.Group(g)), 0)
+		}
+		if zones := neededZones(m, d.Group(g).Intended); !mayCrowd && len(zones) > 0 && len(neededZones(m, m.Group(g).Intended)) == 0 {
+			return nil, fmt.Errorf("with %d replicas, %s would no longer survive the loss of zone %q; start a node in another zone first, or allow it with --crowd-zones", replicas, GroupName(g), zones[0])
 		}
 	}
 	return d.Map, nil

@@ -16,6 +16,7 @@ type Step struct {
 	Node  cluster.NodeID
 
 	Replaces cluster.NodeID // makes a promotion a swap; see [cluster.Swap]
+	Partner  cluster.NodeID // is promoted or removed together with Node; see [cluster.Pair]
 }
 
 // NextStep returns what would bring g nearer to where it is intended, if anything can be done now.
@@ -23,15 +24,16 @@ type Step struct {
 // A replica moves by joining as a learner and, once it is healthy, being swapped for a voter. That
 // keeps the number of votes, and gives no zone more of them than it has or is intended to have.
 // So a group that outlives the loss of a zone before and after its move does so at every step.
-// Only a group with too few or too many voters gains or loses one alone.
+// Only a group with too few or too many voters gains or loses any: one alone or, if it would then need a zone, two together.
 func NextStep(m *cluster.Map, v View, g cluster.GroupID) (Step, bool) {
 	seen, intended := v.Group(g), m.Group(g).Intended
 	if seen.Leader == 0 || seen.Members.Joint() { // a leader ends a swap by itself
 		return Step{}, false
 	}
-	step := mover{m, seen, intended}.nextChange(v, g)
+	incomplete := slices.ContainsFunc(intended, func(n cluster.NodeID) bool { return !v.Fit(n) })
+	step := mover{m, seen, intended, incomplete}.nextChange(v, g)
 	step.Group = g
-	removesLeader := step.Op == command.Remove && step.Node == seen.Leader
+	removesLeader := step.Op == command.Remove && (step.Node == seen.Leader || step.Partner == seen.Leader)
 	if removesLeader || step.Replaces == seen.Leader {
 		if successor := v.successor(m, g); successor != 0 {
 			return Step{Group: g, Node: successor}, true
@@ -48,6 +50,8 @@ type mover struct {
 	m        *cluster.Map
 	seen     *GroupView
 	intended []cluster.NodeID
+
+	incomplete bool // some of those cannot take a replica now
 }
 
 // nextChange returns the change that is due, or the zero Step.
@@ -59,11 +63,19 @@ func (mv mover) nextChange(v View, g cluster.GroupID) Step {
 		}
 	}
 	if extra := mv.extraVoter(); extra != 0 {
-		return Step{Op: command.Remove, Node: extra}
+		if step := mv.shrinkage(extra); step.Op != 0 {
+			return step
+		}
 	}
 	for _, x := range members.List {
-		if x.Learner && mv.seen.Healthy(x.Node) {
+		if !x.Learner || !mv.seen.Healthy(x.Node) {
+			continue
+		}
+		if members.Size() >= len(mv.intended) {
 			return Step{Op: command.Promote, Node: x.Node, Replaces: mv.replacedBy(x.Node)}
+		}
+		if step := mv.growth(x.Node); step.Op != 0 {
+			return step
 		}
 	}
 	for _, n := range mv.intended {
@@ -74,12 +86,9 @@ func (mv mover) nextChange(v View, g cluster.GroupID) Step {
 	return Step{}
 }
 
-// replacedBy returns the voter whose place an intended learner takes, or zero if the group is short of voters.
+// replacedBy returns the voter whose place an intended learner takes.
 // A zone that has all the voters that it is intended to have must give one up, and has one that is to leave.
 func (mv mover) replacedBy(learner cluster.NodeID) cluster.NodeID {
-	if mv.seen.Members.Size() < len(mv.intended) {
-		return 0
-	}
 	leavers := mv.leavers()
 	if mv.votesInZoneOf(learner) >= len(mv.inZoneOf(learner, mv.intended)) {
 		leavers = mv.inZoneOf(learner, leavers)

@@ -32,16 +32,16 @@ func (c *model) outlives(g cluster.GroupID, zone string) bool {
 // isQuorum counts as Raft does, and not by shared votes: it takes most of the old voters, and most of the new.
 func (c *model) isQuorum(g cluster.GroupID, present func(cluster.Node) bool) bool {
 	members := c.m.Group(g).Members
-	majorityWithout := func(id cluster.ReplicaID) bool {
+	majorityWithout := func(leftOut func(cluster.ReplicaID) bool) bool {
 		lead := 0
 		for x := range members.Voters() {
-			if n, _ := c.m.Node(x.Node); x.Replica != id {
+			if n, _ := c.m.Node(x.Node); !leftOut(x.Replica) {
 				lead += map[bool]int{true: 1, false: -1}[present(n)]
 			}
 		}
 		return lead > 0
 	}
-	return majorityWithout(members.Swap.In) && majorityWithout(members.Swap.Out)
+	return majorityWithout(members.Joins) && majorityWithout(members.Leaves)
 }
 
 func TestARebalanceGivesNoZoneAMajority(t *testing.T) {

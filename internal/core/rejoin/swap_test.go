@@ -35,3 +35,31 @@ func TestASharedVoteMakesTheQuorumsOfJointConsensus(t *testing.T) {
 		}
 	}
 }
+
+// A pair's votes may ask for more than that: the old and the new voters must be enough for the same reason.
+func TestThePairsVotesMakeOnlyQuorumsOfJointConsensus(t *testing.T) {
+	doubts := []message.Doubt{{}, {Nonce: 1}, {Nonce: 1, Vouched: true}, {Nonce: 1, Proved: true}, {Nonce: 1, Blank: true}, {Nonce: 1, Blank: true, OldCopy: true}}
+	states := len(doubts) + 1 // or absent
+	for size, cases := cluster.BesidesPair+2, states*states*states*states*states; size <= 6; size, cases = size+1, cases*states {
+		with := cluster.Founders(make([]cluster.NodeID, size))
+		joint, without := with, cluster.Members{List: with.List[2:]}
+		joint.Pair = cluster.Pair{First: 1, Second: 2}
+		for code := range cases {
+			present := func(id cluster.ReplicaID) (message.Doubt, bool) {
+				state := code
+				for range id - 1 {
+					state /= states
+				}
+				return doubts[state%states%len(doubts)], state%states < len(doubts)
+			}
+			j, w, o := Tally(joint.Among(5), present), Tally(with.Among(5), present), Tally(without.Among(5), present)
+			right := j.Warm() == (w.Warm() && o.Warm()) && j.All() == (w.All() && o.All())
+			for _, waited := range []bool{false, true} {
+				right = right && (!j.Enough(waited) || w.Enough(waited) && o.Enough(waited))
+			}
+			if !right {
+				t.Fatalf("together they count as %+v, with the pair as %+v, and without as %+v", j, w, o)
+			}
+		}
+	}
+}

@@ -20,7 +20,7 @@ func drawLostMinorityShape(dice *rand.Rand) shape {
 	sh := drawShape(dice)
 	sh.replicas = pick(dice, 2, 3, 3, 4, 5, 5, 5, 7)
 	sh.nodeCount, sh.groupCount, sh.badClocks, sh.attended = sh.replicas+2, 1, 0, false
-	sh.bootClocks, sh.syncMarks, sh.noReboots, sh.level = true, true, true, cluster.OwnFenceLevel
+	sh.bootClocks, sh.syncMarks, sh.noReboots, sh.level = true, true, true, max(cluster.OwnFenceLevel, cluster.PairLevel)
 	return sh
 }
 
@@ -68,7 +68,11 @@ func (l *lostMinority) round() {
 func (l *lostMinority) changeMembers() {
 	g, in := l.group, pick(l.rand, l.live...)
 	out := l.node(pick(l.rand, g.members.VoterNodes()...))
-	spared := g.members.Count(func(m cluster.Member) bool { return m.Node != out.id && l.isLive(m) }) > (g.members.Size()-1)/2
+	other := pick(l.rand, g.members.List...)
+	spares := func(leavers ...cluster.NodeID) bool {
+		live := g.members.Count(func(m cluster.Member) bool { return l.isLive(m) && !slices.Contains(leavers, m.Node) })
+		return !g.members.Joint() && live > (g.members.Size()-len(leavers))/2
+	}
 	for _, n := range l.live {
 		if m, ok := g.members.On(n.id); m.Learner || !ok && l.chance(0.5) {
 			in = n
@@ -78,11 +82,15 @@ func (l *lostMinority) changeMembers() {
 	switch m, ok := g.members.On(in.id); {
 	case !ok:
 		j = l.change(g.id, command.AddLearner, in)
+	case m.Learner && other.Learner && other != m:
+		j = l.pair(g.id, command.Promote, in, l.node(other.Node))
 	case m.Learner && l.chance(0.7):
 		j = l.swap(g.id, in, out)
 	case m.Learner:
 		j = l.change(g.id, command.Promote, in)
-	case spared:
+	case spares(out.id, other.Node) && g.members.Size() >= l.replicas+2:
+		j = l.pair(g.id, command.Remove, out, l.node(other.Node))
+	case spares(out.id):
 		j = l.change(g.id, command.Remove, out)
 	default:
 		return

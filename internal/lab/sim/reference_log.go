@@ -278,6 +278,9 @@ func (c *referenceLog) performed(sequence outcome.ID, w command.Write) {
 }
 
 func (c *referenceLog) changed(w command.Write) (_ cluster.Members, valid bool) {
+	if w.Partner() != 0 || c.members.Pair != (cluster.Pair{}) {
+		return c.changedByPair(w)
+	}
 	op, id := w.Change()
 	var swap cluster.Swap
 	list := slices.Clone(c.members.List)

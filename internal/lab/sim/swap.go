@@ -21,12 +21,17 @@ func (s *sim) interruptedSwap() {
 		return
 	}
 	s.note("spell.interrupted-swap")
+	out := s.node(pick(s.rand, g.members.VoterNodes()...))
+	s.interrupt(g, in, out, func() *job { return s.swap(g.id, in, out) })
+}
+
+// interrupt asks for a change that makes g joint, and then strikes, most often at its two nodes.
+func (s *sim) interrupt(g *referenceLog, first, second *node, change func() *job) {
 	for _, n := range s.nodes {
 		n.copyDisk()
 	}
-	out := s.node(pick(s.rand, g.members.VoterNodes()...))
 	s.crowd(3)
-	s.askForChange(g, s.swap(g.id, in, out), 0, func() {})
+	s.askForChange(g, change(), 0, func() {})
 	if !s.passUntil(timeout, func() bool { return g.members.Joint() }) {
 		return
 	}
@@ -36,7 +41,7 @@ func (s *sim) interruptedSwap() {
 		sides, at := shuffled(s.rand, s.nodes), 1+s.rand.IntN(len(s.nodes)-1)
 		mend := s.inject(fault{"halves", func(*sim, *node) func() { return s.part(sides[:at], sides[at:]) }}, sides[0])
 		f := pick(s.rand, swapFaults...)
-		s.after(pick(s.rand, 0, s.upTo(4*timeout)), s.inject(f, pick(s.rand, in, out, s.victim())))
+		s.after(pick(s.rand, 0, s.upTo(4*timeout)), s.inject(f, pick(s.rand, first, second, s.victim())))
 		s.crowd(5)
 		s.pass(s.between(timeout, s.settings.Grace+2*timeout))
 		if g.members.Joint() {

@@ -239,7 +239,7 @@ func (w Write) Valid() bool {
 		return (len(w) == 2 || len(w) == 10) && outcome.Cancelled <= w.Reason() && w.Reason() <= outcome.ChangeUnsafe
 	case Change:
 		isSwap := w.Replaces() != 0 && ChangeOp(w[1]) == Promote
-		return isSwap || len(w) == changeSize && AddLearner <= ChangeOp(w[1]) && ChangeOp(w[1]) <= Remove
+		return isSwap || w.isPair() || len(w) == changeSize && AddLearner <= ChangeOp(w[1]) && ChangeOp(w[1]) <= Remove
 	case Sequence:
 		return w.validSequence()
 	case Multi:

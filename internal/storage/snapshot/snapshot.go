@@ -8,6 +8,7 @@
 //	meta     = group:2  replica:8  term:8  index:8  epoch:8  epoch-term:8  member...
 //	member   = replica:8  node:4  role:1
 //	role     = 0 voter | 1 learner | 2 voter that is swapped in | 3 voter that is swapped out
+//	           | from level 10: 4, 5 of a pair that joins | 6, 7 of a pair that leaves
 //
 // Integers are little-endian. A sum is XXH3, seeded with the sum before it, so
 // frames cannot be dropped, reordered or taken from another snapshot. The
@@ -69,28 +70,9 @@ func appendMeta(b []byte, m disk.SnapshotMeta) []byte {
 	for _, x := range m.Members.List {
 		b = le.AppendUint64(b, uint64(x.Replica))
 		b = le.AppendUint32(b, uint32(x.Node))
-		b = append(b, roleOf(x, m.Members.Swap))
+		b = append(b, byte(m.Members.RoleOf(x)))
 	}
 	return b
-}
-
-const (
-	voterRole = iota
-	learnerRole
-	swappedInRole
-	swappedOutRole
-)
-
-func roleOf(x cluster.Member, swap cluster.Swap) byte {
-	switch {
-	case x.Learner:
-		return learnerRole
-	case x.Replica == swap.In:
-		return swappedInRole
-	case x.Replica == swap.Out:
-		return swappedOutRole
-	}
-	return voterRole
 }
 
 func parseMeta(b []byte, version uint32) (disk.SnapshotMeta, error) {
@@ -108,14 +90,9 @@ func parseMeta(b []byte, version uint32) (disk.SnapshotMeta, error) {
 		Members: cluster.Members{Epoch: le.Uint64(b[26:]), Term: le.Uint64(b[34:])},
 	}
 	for b = b[metaSize:]; len(b) > 0; b = b[memberSize:] {
-		id, role := cluster.ReplicaID(le.Uint64(b)), b[12]
-		m.Members.List = append(m.Members.List, cluster.Member{Replica: id, Node: cluster.NodeID(le.Uint32(b[8:])), Learner: role == learnerRole})
-		switch role {
-		case swappedInRole:
-			m.Members.Swap.In = id
-		case swappedOutRole:
-			m.Members.Swap.Out = id
-		}
+		x := cluster.Member{Replica: cluster.ReplicaID(le.Uint64(b)), Node: cluster.NodeID(le.Uint32(b[8:]))}
+		m.Members.SetRole(&x, cluster.Role(b[12]))
+		m.Members.List = append(m.Members.List, x)
 	}
 	return m, nil
 }
