@@ -13,6 +13,7 @@ func (r *FeedRequest) fields(c *codec) {
 }
 
 // A FeedReply has all changes from one position up to the one that was asked about. The two are equal if the replica has none.
+// With a zero Before it answers nothing, and announces that a reader is at From.
 type FeedReply struct {
 	From, Before FeedRequest
 	Changes      []byte

@@ -36,6 +36,8 @@ const (
 	RisingLevel  Level = 10 // a group's state keeps its level, as its format, and no later entry has a lower one
 	RefusalLevel Level = 10 // a refusal for lack of room voids a client's ID, whatever command follows
 	ExcessLevel  Level = 10 // an entry says how far group time is ahead of the voters' clocks
+
+	CursorNewsLevel Level = 10 // a replica tells the others how far back the readers of its feed are
 )
 
 // firstLevel is that of a cluster whose map was written before there were levels.

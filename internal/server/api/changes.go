@@ -24,7 +24,7 @@ const (
 	// tagPage is the room for a page of one tag's changes. Each reader that waits holds that much.
 	tagPage = 32 << 10
 
-	// fetchTimeout is how long a CHANGES waits for a replica to get older changes, before it gives an empty page.
+	// fetchTimeout is how long a CHANGES waits for a replica to get older changes, before it is refused.
 	fetchTimeout = 5 * time.Second
 )
 
@@ -156,7 +156,7 @@ func (f *follower) run() (page feed.Page, served bool) {
 		if f.block > 0 && served && page.Valid() && page.Status() == feed.Complete {
 			f.server.tails.start(f.server, f.group, page.Next())
 		}
-		if !served || isAnswer(page) || page.Status() == feed.Fetching || !time.Now().Before(end) || f.server.stopping.Load() {
+		if !served || isAnswer(page) || !time.Now().Before(end) || f.server.stopping.Load() {
 			return page, served
 		}
 	}
@@ -172,7 +172,7 @@ func (f *follower) readReplica() (page feed.Page, served bool) {
 		}
 		f.moveTo(page.Next())
 		if page.Status() == feed.Complete || time.Since(began) > fetchTimeout || f.server.stopping.Load() {
-			return page, true
+			return page, page.Status() != feed.Fetching // an empty page would say that the reader has missed nothing
 		}
 		if page.Status() == feed.Fetching {
 			time.Sleep(tailInterval)
