@@ -141,12 +141,26 @@ func TestANetworkThatIsDownIsProbedOnceInTwoSeconds(t *testing.T) {
 	}
 }
 
-// Behind a proxy, or on another system, the client sees no more than this of what TCP has acknowledged.
-func TestAWriteCommitsPromptlyThoughItsDeadConnectionsHideTheirSockets(t *testing.T) {
+// On another system too, the client cannot see what TCP has acknowledged.
+func TestAWriteCommitsThoughItsDeadConnectionsHideTheirSockets(t *testing.T) {
 	t.Parallel()
-	open := mark.OpenBug(t, "G103", "the write has no verdict")
 	c := newNATClientOn(t, 1, func(conn net.Conn) net.Conn { return struct{ net.Conn }{conn} })
 	c.forget(t)
+	expect(t, c.Set(ctx, "seat", "ann", 0), client.Committed, true, nil)
+}
+
+// The connections die behind a TCP proxy, which goes on acknowledging. To the client, that is just how frozen nodes look.
+func TestAWriteCommitsPromptlyThoughItsConnectionsDiedBehindATCPProxy(t *testing.T) {
+	t.Parallel()
+	open := mark.OpenBug(t, "G103", "the write has no verdict")
+	var dead atomic.Bool
+	c := newNATClientOn(t, 1, func(conn net.Conn) net.Conn {
+		if dead.Load() {
+			return conn
+		}
+		return natConn{conn.(natConn).TCPConn, &dead}
+	})
+	dead.Store(true)
 	short, cancel := context.WithTimeout(ctx, 1500*time.Millisecond)
 	defer cancel()
 	if o := c.Set(short, "seat", "ann", 0); o.Status != client.Committed {

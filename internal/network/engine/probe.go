@@ -3,7 +3,9 @@ package engine
 import (
 	"context"
 	"math/rand/v2"
+	"runtime"
 	"slices"
+	"syscall"
 	"time"
 
 	rawsocket "github.com/tallyhoe/verdict/internal/network/socket"
@@ -60,11 +62,17 @@ func (n *node) stalledConns(now settle.Time, electionTimeout time.Duration) (sta
 			continue
 		}
 		allowed := electionTimeout + time.Duration(c.watchUpload(now))*uploadByteTime
-		if c.silentSince(now-allowed) && rawsocket.Unacknowledged(c.socket.Conn) > 0 {
+		if c.silentSince(now-allowed) && !c.isAcknowledged() {
 			stalled = append(stalled, c)
 		}
 	}
 	return stalled
+}
+
+// isAcknowledged reports whether the node's machine is seen to have taken all that c has sent. A forwarded port speaks only for itself.
+func (c *conn) isAcknowledged() bool {
+	_, visible := rawsocket.Unwrap(c.socket.Conn).(syscall.Conn)
+	return visible && runtime.GOOS == "linux" && c.node.client.relay.Load() == nil && rawsocket.Unacknowledged(c.socket.Conn) == 0
 }
 
 // silentSince reports whether c has owed a reply since t, and has shown no sign of life.
@@ -86,7 +94,8 @@ func (n *node) probe(ctx context.Context, stalled []*conn, began settle.Time) {
 	// If the network is down, the probe must not wait for it, or a crowd of clients would shake hands as it heals.
 	o := client.opts
 	o.ConnectTimeout = client.electionTimeout()
-	s, err := open(ctx, n.addr, &o)
+	addrs, _ := client.addrsFor(n)
+	s, err := open(ctx, addrs[0], &o)
 	if err != nil {
 		return
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
@@ -24,7 +25,12 @@ const (
 )
 
 // A relay is a period in which connections go to the seeds. They are closed when it ends.
-type relay struct{ ctx context.Context }
+type relay struct {
+	ctx context.Context
+
+	mu    sync.Mutex
+	nodes []cluster.NodeID
+}
 
 // considerRelay starts a relay if t came from an address that no node advertises, and
 // the advertised ones do not answer within wait. Calls do not overlap.
@@ -36,7 +42,7 @@ func (c *Client) considerRelay(ctx context.Context, t *topology, wait time.Durat
 		return
 	}
 	period, end := context.WithCancel(c.ctx)
-	c.relay.Store(&relay{period})
+	c.relay.Store(&relay{ctx: period})
 	go func() {
 		defer end()
 		for c.sleep(directInterval) {
@@ -75,12 +81,31 @@ func (c *Client) reachesDirectly(ctx context.Context, first cluster.NodeID, wait
 	return err == nil
 }
 
+// addrsFor returns where to connect for n's requests, best first, and for how long that holds.
+//
+// Nodes begin with different seeds. The logic leaves a node that is cut off for another, and must not arrive at the same one.
+func (c *Client) addrsFor(n *node) ([]string, context.Context) {
+	r := c.relay.Load()
+	if r == nil {
+		return []string{n.addr}, c.ctx
+	}
+	first := r.seedOf(n.id) % len(c.seeds)
+	return slices.Concat(c.seeds[first:], c.seeds[:first]), r.ctx
+}
+
+// seedOf deals the seeds out to the nodes in turn, as they are first needed.
+func (r *relay) seedOf(id cluster.NodeID) int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !slices.Contains(r.nodes, id) {
+		r.nodes = append(r.nodes, id)
+	}
+	return slices.Index(r.nodes, id)
+}
+
 // openFor opens a connection for n's requests. It is to be closed when the context that is returned ends.
 func (c *Client) openFor(ctx context.Context, n *node, greeting ...[]string) (*socket, context.Context, error) {
-	addrs, life := []string{n.addr}, c.ctx
-	if r := c.relay.Load(); r != nil {
-		addrs, life = c.seeds, r.ctx
-	}
+	addrs, life := c.addrsFor(n)
 	o := c.opts
 	o.redial = n.broke.Load() > n.heard.Load()
 	s, err := stagger.First(ctx, addrs, headStart, func(ctx context.Context, addr string) (*socket, error) {

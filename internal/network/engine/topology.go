@@ -114,6 +114,8 @@ func (c *Client) adopt(t *topology) {
 			c.lastMap.Store(&t.Map)
 		}
 	}
+	current := c.directory.Load()
+	nodesChanged := old == nil || !slices.Equal(old.nodes, current.nodes)
 	for id, record := range t.Groups {
 		g := c.groups[id]
 		g.lock(c.Now(), nil)
@@ -125,7 +127,7 @@ func (c *Client) adopt(t *topology) {
 			g.epoch, g.voters = record.Members.Epoch, record.Members.VoterNodes()
 			g.logic.Replicas(g.now, record.Members.VoterNodes())
 		}
-		if old == nil {
+		if nodesChanged {
 			g.logic.SetFallbacks(fallbacks(t, record.Members))
 		}
 		g.unlock(nil)
