@@ -104,7 +104,9 @@ func fakeProxy(t *testing.T, reply func(words []any) string) (url string) {
 			switch words := command.([]any); words[0] {
 			case "TOPOLOGY":
 				fmt.Fprint(nc, "$21\r\n{\"groups\":[{},{},{}]}\r\n")
-			case "hello", "HELLO", "client", "CLIENT":
+			case "hello", "HELLO":
+				fmt.Fprint(nc, "*0\r\n")
+			case "client", "CLIENT":
 				fmt.Fprint(nc, "+OK\r\n")
 			default:
 				fmt.Fprint(nc, reply(words))
