@@ -13,6 +13,9 @@ The leader also cuts a sequence wherever the replicas may stop it, where it used
 **Considered, and not built.** A rule by which each replica ends the sequence. That needs a level, and a second copy of the rule in the forecast.
 
 **Not mended.** A folder in which d0d74786 has committed such a sequence holds that data. Its nodes need enough memory for it, or the cluster a restore.
+The entry must keep its result, since a replica may have answered, and keys cannot share a value's memory. In two runs of the script against d0d74786, 256 copies committed, and those folders opened under the same limit.
+
+**Expected to fail:** TestAnOldEntryOfCopiesIsAppliedInLittleMemory
 
 **Cost.** A pipeline of large copies takes a round for each 16 MiB.
 

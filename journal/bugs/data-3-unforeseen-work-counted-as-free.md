@@ -7,7 +7,7 @@
 **Cause.** When the forecast could not follow a write, it guessed, and counted only the work of its guess. For such a watch it guessed a failure, which is no work.
 
 **Fix.** While the forecast is unsure, a write counts as if each key had the largest value (`eval.UnforeseenWork`): a command in the general form as storing 1 MiB, a read in a transaction as returning it, and a change of a deadline as copying it.
-That also holds for a write that the forecast takes for a resend.
+That also holds for a write that the forecast takes for a resend, and for a sequence's read that may not fit.
 
 **Considered, and not built.** Only to guess that the watch holds. If it fails, a value that the transaction would have deleted stays, and every `COPY` of it that follows is free again. The test has that case.
 

@@ -269,6 +269,7 @@ func (f *Forecast) sequence(dst []byte, id outcome.ID, w command.Write) []byte {
 	dst = command.StartDecidedParts(dst, w)
 	f.inParts = true
 	defer func() { f.inParts = false }()
+	reads := false
 	for i, p := range w.Parts() {
 		partID := cmp.Or(p.ID, command.PartID(id, i))
 		mayStop := p.Write != nil && (partID == id || partID.AheadOf(o.Rules().Time) || lacksRoom(p.Write, f.room))
@@ -280,6 +281,7 @@ func (f *Forecast) sequence(dst []byte, id outcome.ID, w command.Write) []byte {
 		}
 		if p.Query != nil {
 			f.read(p.Query)
+			reads = true
 		} else {
 			start, body := len(logged), 0
 			logged, body = f.write(logged, partID, p.Write, o.Admit(partID))
@@ -287,8 +289,14 @@ func (f *Forecast) sequence(dst []byte, id outcome.ID, w command.Write) []byte {
 		}
 		dst = p.Append(dst)
 	}
+	if reads && !o.Sure() {
+		f.charge(wastedRead)
+	}
 	return dst
 }
+
+// wastedRead is the work of a read that builds its answer, finds that it does not fit, and so ends its sequence and takes no room.
+const wastedRead = 2 * command.MaxItems
 
 // read takes the most room that the answer to a sequence's read can, and gives up unless that is certain to fit.
 func (f *Forecast) read(q command.Query) {

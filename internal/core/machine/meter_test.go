@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tallyhoe/verdict/internal/core/kv"
+	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/effect"
@@ -298,5 +299,30 @@ func TestEntriesOfLevel9OnLargeValuesDoWhatTheyDid(t *testing.T) {
 	}
 	if got := fmt.Sprintf("%x", digest.Sum64()); got != "f4e1ac470d07e874" {
 		t.Errorf("the digest is %s", got)
+	}
+}
+
+func TestReadsThatDoNotFitInTheirSequencesAreNotFree(t *testing.T) {
+	s, q := newSolo(cluster.NewestLevel), queued("getrange big 0 -1").Query
+	q.SetLimit(100)
+	before := memory().TotalAlloc
+	s.propose(s.entry(slices.Repeat([]command.Write{command.NewSequence(nil).WithPart(command.Part{Query: q})}, 1000)...))
+	s.commit()
+	if allocated := memory().TotalAlloc - before; allocated > 400<<20 {
+		t.Errorf("one entry allocated %d MiB", allocated>>20)
+	}
+}
+
+func TestAnOldEntryOfCopiesIsAppliedInLittleMemory(t *testing.T) {
+	marked := mark.OpenBug(t, "data-2", "it needs")
+	s, w := newSolo(releasedLevel), command.NewSequence(nil)
+	for q := range repeated("copy big k#", 100).All() {
+		w = w.WithPart(command.Part{Write: q.Write})
+	}
+	if reply := s.whole(w); reply.N != 100 {
+		marked.Errorf("%d copies were made", reply.N)
+	}
+	if size := s.KV.Stats().Reserved; size > 64<<20 {
+		marked.Errorf("it needs %d MiB", size>>20)
 	}
 }
