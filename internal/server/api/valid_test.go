@@ -1,0 +1,13 @@
+package api
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/tallyhoe/verdict/internal/model/command"
+)
+
+func TestATxnMayHaveTheMostConditionsAndTheLongestEffects(t *testing.T) {
+	words := "REQ " + testID(1) + " TXN" + strings.Repeat(" IF {a}k GE 0", command.MaxKeys) + " THEN" + strings.Repeat(" RESERVE {a}p t 1 PX 1000 LIMIT 5", command.MaxKeys)
+	start(t).dial().expectWords("[committed …", strings.Fields(words)...)
+}
