@@ -11,7 +11,7 @@ var ErrNotSent = engine.ErrNotSent
 
 // Admin sends an administrative verb, with a JSON argument or nil, to the one node
 // at addr, and returns its JSON reply. The node need not belong to a cluster yet.
-// Of the options, only Dial, TLS and the credentials apply. A refusal is a [ServerError].
+// Of the options, only Dial, Cluster, TLS and the credentials apply. A refusal is a [ServerError].
 func Admin(ctx context.Context, addr string, o Options, verb string, arg []byte) ([]byte, error) {
 	return engine.Admin(ctx, addr, o.forEngine(), verb, arg)
 }

@@ -79,6 +79,9 @@ type Options struct {
 	TLS                *tls.Config // nil for plain TCP
 	Username, Password string      // used if Password is set
 
+	// Cluster, if set, is the random or the chosen name of the only cluster to use.
+	Cluster string
+
 	// Dial opens the connection to a node's address, below any TLS. The default is TCP, to any record
 	// of a host name, whose last good answer the Client keeps. This function is given names unresolved.
 	// For a node that has failed, it is called again every 60 ms while no call has returned.
@@ -92,7 +95,7 @@ type Options struct {
 func (o Options) forEngine() engine.Options {
 	e := engine.Options{
 		Timeout: o.Timeout, Patient: o.Patient, MaxPending: o.MaxPending, Connections: o.Connections, SpreadReads: o.SpreadReads,
-		TLS: o.TLS, Username: o.Username, Password: o.Password, Dial: o.Dial,
+		TLS: o.TLS, Username: o.Username, Password: o.Password, Dial: o.Dial, Cluster: o.Cluster,
 	}
 	if o.Observe != nil {
 		e.Observe = func(e engine.Event) {

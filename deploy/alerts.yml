@@ -111,6 +111,14 @@ groups:
           summary: "The last whole backup is over 26 hours old. See why 'verdict backup' fails."
           runbook: docs/monitoring.md#verdictbackupisold
 
+      - alert: VerdictNoBackup
+        expr: min(verdict_backup_age_seconds) == +Inf
+        for: 26h
+        labels: {severity: ticket}
+        annotations:
+          summary: "The cluster has run for 26 hours, and has never been backed up. Schedule 'verdict backup'."
+          runbook: docs/monitoring.md#verdictnobackup
+
       - alert: VerdictReloadRefused
         expr: verdict_reload_refused == 1
         for: 5m

@@ -89,6 +89,14 @@ tests:
       - {expr: 'count(ALERTS{alertname="VerdictBackupIsOld"})', eval_time: 2m, exp_samples: []}
       - {expr: 'count(ALERTS{alertname="VerdictBackupIsOld"})', eval_time: 6m, exp_samples: [{labels: '{}', value: 1}]}
 
+  - name: a cluster that has never been backed up gets a ticket after a day
+    interval: 1m
+    input_series:
+      - {series: 'verdict_backup_age_seconds{instance="n1"}', values: +Inf+0x1600}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="VerdictNoBackup",alertstate="firing"})', eval_time: 25h, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="VerdictNoBackup",alertstate="firing"})', eval_time: 26h5m, exp_samples: [{labels: '{}', value: 1}]}
+
   - name: a page comes when the last node that was up vanishes from discovery
     interval: 1m
     input_series:

@@ -25,7 +25,7 @@ func TestThePackagesUseTLSAndReportAWrongPassword(t *testing.T) {
 	t.Parallel()
 	v, proxy := startVault(t), newSidecar(t)
 	writer := v.Access(auth.Writer)
-	proxy.start(v.Addrs(), append(writer.Flags(), v.listenFlags()...)...)
+	proxy.start(v.Addrs(), append(writer.Flags(), v.listenFlags(t)...)...)
 	expectOfPackages(t, `
 def connect(password): return verdict.Verdict(args[0], timeout=60, ssl_ca_certs=args[1], username=args[2], password=password)
 print(connect(args[3]).hold("python", "ann", 1000).won)

@@ -2,6 +2,9 @@ package e2e
 
 import (
 	"bufio"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -23,6 +26,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/lease"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/network/auth"
+	"github.com/tallyhoe/verdict/internal/network/certs"
 )
 
 // A sidecar is a process of verdict proxy.
@@ -268,14 +272,22 @@ func TestProxyStartsBeforeItsClusterAndStopsGracefully(t *testing.T) {
 	dial(t, node.Addr).expect(answered, "GET", "n")
 }
 
-// listenFlags gives a proxy the certificate and the users of a node.
-func (v vault) listenFlags() (own []string) {
-	for i, arg := range v.node.Argv() {
-		if strings.HasPrefix(arg, "--tls-") || arg == "--users" {
-			own = append(own, strings.Replace(arg, "--tls-", "--listen-", 1), v.node.Argv()[i+1])
-		}
-	}
-	return own
+// listenFlags gives a proxy the users of a node, and an ordinary server's certificate from the cluster's authority.
+func (v vault) listenFlags(t testing.TB) []string {
+	caPath, keyPath := certs.Paths(v.keysDir(), certs.Authority)
+	ca, err := tls.LoadX509KeyPair(caPath, keyPath)
+	must(t, err)
+	dir := t.TempDir()
+	must(t, certs.Issue(dir, "proxy", nil, certs.Year))
+	certPath, keyPath := certs.Paths(dir, "proxy")
+	own, err := tls.LoadX509KeyPair(certPath, keyPath)
+	must(t, err)
+	c := own.Leaf
+	c.RawSubject, c.Subject.OrganizationalUnit, c.ExtKeyUsage = nil, nil, []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth}
+	der, err := x509.CreateCertificate(nil, c, ca.Leaf, c.PublicKey, ca.PrivateKey)
+	must(t, err)
+	must(t, os.WriteFile(certPath, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der}), 0o600))
+	return []string{"--listen-ca", caPath, "--listen-cert", certPath, "--listen-key", keyPath, "--users", filepath.Join(v.keysDir(), "users")}
 }
 
 func TestProxyHasTLSAndUsersOnBothSides(t *testing.T) {
@@ -283,7 +295,7 @@ func TestProxyHasTLSAndUsersOnBothSides(t *testing.T) {
 	v := startVault(t)
 	through := func(proxysRole auth.Role) vault {
 		p, front := newSidecar(t), v
-		p.start(v.Addrs(), append(v.Access(proxysRole).Flags(), v.listenFlags()...)...)
+		p.start(v.Addrs(), append(v.Access(proxysRole).Flags(), v.listenFlags(t)...)...)
 		web := http.Client{Transport: &http.Transport{TLSClientConfig: v.trust, DisableKeepAlives: true}}
 		eventually(t, "the proxy is ready", func() bool {
 			reply, err := web.Head("https://" + p.admin + "/readyz")
@@ -349,7 +361,7 @@ func TestAProxyReadsItsAuthorityAgain(t *testing.T) {
 		must(t, os.WriteFile(access.TLSCA, pem, 0o600))
 	}
 	trust(stranger)
-	p.start(v.Addrs(), access.Flags()...)
+	p.start(v.Addrs(), append(access.Flags(), "--insecure")...)
 	p.awaitPage("/readyz", "certificate")
 	trust(v.Cluster)
 	p.awaitPage("/readyz", "ok\n")

@@ -38,7 +38,7 @@ func newSlowRemote(cmd *cobra.Command, timeout time.Duration) *remote {
 // admin sends a VERDICT verb to the first node of --addr that can be reached. It
 // never sends twice: a move that is repeated is another move.
 func (r *remote) admin(ctx context.Context, verb string, arg, reply any) error {
-	o, err := r.options()
+	access, err := r.engineOptions()
 	if err != nil {
 		return err
 	}
@@ -48,7 +48,6 @@ func (r *remote) admin(ctx context.Context, verb string, arg, reply any) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, r.timeout)
 	defer cancel()
-	access := engine.Options{TLS: o.TLS, Username: o.Username, Password: o.Password, Names: resolver, ConnectTimeout: r.connectTimeout}
 	var answer []byte
 	if r.kept != nil {
 		answer, err = r.kept.Call(ctx, r.addrs[0], access, verb, text)
@@ -63,10 +62,19 @@ func (r *remote) admin(ctx context.Context, verb string, arg, reply any) error {
 		return errors.New("the node that was asked runs an earlier release, which lacks this command; give --addr a node that has been upgraded")
 	case refused && refusal.Code() != "NOTREADY":
 		return errors.New(strings.TrimPrefix(string(refusal), "ERR "))
-	case errors.Is(err, client.ErrNotSent):
+	case errors.Is(err, client.ErrNotSent) && !errors.Is(err, engine.ErrOtherCluster):
 		return fmt.Errorf("%w; is a node running there? --addr is its client port", err)
 	}
 	return err
+}
+
+// engineOptions is options, for what needs no whole client.
+func (r *remote) engineOptions() (engine.Options, error) {
+	o, err := r.options()
+	return engine.Options{
+		Timeout: o.Timeout, TLS: o.TLS, Username: o.Username, Password: o.Password, Cluster: o.Cluster,
+		Names: resolver, ConnectTimeout: r.connectTimeout,
+	}, err
 }
 
 // redate returns text, which encodes arg, with the present time if arg says what time it is. Finding

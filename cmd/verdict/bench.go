@@ -25,6 +25,8 @@ type bench struct {
 	plain, spreadReads, stocked   bool
 	untilServed                   bool
 	patient                       bool // requests may wait for an overloaded group for half of --timeout
+
+	unserved error // kept apart, since an exitCode would hide any other error
 }
 
 func init() {
@@ -37,7 +39,8 @@ Buyers hold seats, confirm or release them or let them expire, and read seats an
 seat maps. Operations fall due at a fixed rate whatever the cluster does, latency
 counts from then, and one that gets no answer counts as infinite. A command on
 several seats is one operation. Keys named seat:{s…}:… are overwritten first, and
-read back at the end. One wrong answer makes the exit status 1.
+read back at the end. One wrong answer makes the exit status 1. It is 4 if nothing
+was served, or if an operation still had no answer after --drain.
 
 With --workload on-sale, one show of 60,000 seats under one tag opens when the
 warm-up ends, and moves to another group every 20 s. Nine holds in ten lose, and
@@ -62,7 +65,10 @@ the show gets 150,000 holds and 500,000 reads a second.`,
 		if err := b.configure(cmd); err != nil {
 			return err
 		}
-		return b.run(cmd.Context(), cmd.OutOrStdout(), cmd.ErrOrStderr())
+		if err := b.run(cmd.Context(), cmd.OutOrStdout(), cmd.ErrOrStderr()); err != nil {
+			return err
+		}
+		return b.unserved
 	}
 	cmd.AddCommand(newBenchMerge(), newBenchClock(), newBenchFaults(), newBenchFleet(), newBenchImpact())
 	root.AddCommand(cmd)
@@ -241,7 +247,24 @@ func (b *bench) run(ctx context.Context, out, progress io.Writer) (err error) {
 	}
 	unaudited := sale.Audit(context.WithoutCancel(ctx))
 	fmt.Fprintln(progress)
-	return errors.Join(unaudited, reportSale(out, sale.Finish(), b.json))
+	result := sale.Finish()
+	if err := errors.Join(unaudited, reportSale(out, result, b.json)); err != nil {
+		return err
+	}
+	b.unserved = noteUnserved(progress, result.Total.Counts)
+	return nil
+}
+
+// noteUnserved ends the report of a sale without wrong answers, which is no success if there were no answers.
+func noteUnserved(w io.Writer, c load.Counts) error {
+	if unserved := c.Unknown + c.Failed + c.Unanswered + c.Dropped; unserved > 0 {
+		fmt.Fprintf(w, "no answer was wrong, but %s of %s operations were not served, and %s of those were never answered\n",
+			load.Commas(unserved), load.Commas(unserved+c.Served+c.Committed), load.Commas(c.Unanswered))
+		if c.Unanswered > 0 || c.Served+c.Committed == 0 {
+			return exitCode(load.ExitUnanswered)
+		}
+	}
+	return nil
 }
 
 // reportSale prints a result, and returns why it cannot be relied on.

@@ -22,7 +22,10 @@ func newBenchMerge() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return reportSale(cmd.OutOrStdout(), sum, *asJSON)
+		if err := reportSale(cmd.OutOrStdout(), sum, *asJSON); err != nil {
+			return err
+		}
+		return noteUnserved(cmd.ErrOrStderr(), sum.Total.Counts)
 	}
 	return cmd
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallyhoe/verdict/client"
+	"github.com/tallyhoe/verdict/internal/network/engine"
 	"github.com/tallyhoe/verdict/internal/server/api"
 	"github.com/tallyhoe/verdict/internal/sys/textfile"
 	"github.com/tallyhoe/verdict/internal/sys/wholefile"
@@ -50,6 +51,11 @@ A key or value that is not UTF-8 comes as "key_base64" or "value_base64".`,
 		if e.path == "" {
 			return errors.New("give --cursor-file, so that a later run can go on where this one ends")
 		}
+		found, err := r.findCluster(cmd.Context())
+		if err != nil {
+			return err
+		}
+		r.cluster, e.remote = found, r
 		c, err := r.dial(cmd.Context())
 		if err != nil {
 			return err
@@ -63,10 +69,12 @@ A key or value that is not UTF-8 comes as "key_base64" or "value_base64".`,
 
 // An exporter follows every group. A cursor is saved only after the lines before it have been written, and synced if they go to a file.
 type exporter struct {
-	client *client.Client
-	path   string
-	out    *lineOutput
-	log    io.Writer
+	remote  *remote
+	looking sync.Mutex // held by the one group that looks for the cluster
+	client  *client.Client
+	path    string
+	out     *lineOutput
+	log     io.Writer
 
 	mu    sync.Mutex // guards the writers too
 	state exportState
@@ -228,6 +236,12 @@ func (e *exporter) endure(ctx context.Context, g int, failure error) error {
 	code, _, _ := strings.Cut(failure.Error(), " ")
 	if ctx.Err() != nil || slices.Contains([]string{"ERR", "NOAUTH", "NOPERM", "WRONGPASS"}, code) {
 		return fmt.Errorf("group %d: %w", g, failure)
+	}
+	if e.looking.TryLock() {
+		defer e.looking.Unlock()
+		if _, err := e.remote.findCluster(ctx); errors.Is(err, engine.ErrOtherCluster) {
+			return fmt.Errorf("the cluster is gone; if it has been restored, run this command again: %w", err)
+		}
 	}
 	e.mu.Lock()
 	fmt.Fprintf(e.log, "verdict: group %d: %v; trying again\n", g, failure)

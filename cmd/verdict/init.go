@@ -64,7 +64,7 @@ func addFoundingFlags(cmd *cobra.Command, req *server.InitRequest) {
 	f := cmd.Flags()
 	f.StringSliceVar(&req.Nodes, "nodes", nil, "peer `addresses` of the nodes (default: the node at --addr, alone)")
 	f.StringVar(&req.Cluster, "cluster", "", "a `name` for the nodes' --cluster, beside the cluster's random one (default: the one that all the nodes were given)")
-	f.IntVar(&req.Replicas, "replicas", 0, "replicas of each group (default 5, or as many as there are nodes)")
+	f.IntVar(&req.Replicas, "replicas", 0, "replicas of each group (default: a backup's or 5, but no more than there are nodes)")
 	addSettingFlags(f, "")
 }
 

@@ -141,7 +141,7 @@ func (o *orderer) calledOff(plan server.Plan, voters map[cluster.GroupID][]strin
 			leaving = []string{source} // any other is leaving by an earlier order
 		}
 		stays := slices.ContainsFunc(leaving, func(name string) bool { return slices.Contains(names, name) })
-		missed := o.To != "" && !slices.Contains(names, o.To)
+		missed := o.To != "" && !slices.Contains(names, o.To) || o.Replicas != 0 && len(names) != o.Replicas
 		if atRest && (stays || missed) {
 			errs = append(errs, fmt.Errorf("the move of group %s (%s) was called off, and its voters are %s; see 'verdict status', and give the order again",
 				groupLabel(m.Group), describeMove(m), strings.Join(names, " ")))

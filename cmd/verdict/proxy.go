@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"os"
 	"os/signal"
 	"syscall"
 	"time"
@@ -28,7 +29,8 @@ whichever node fails. The write gets its usual reply, or the error 'NOTAPPLIED r
 The proxy is no member and has no disk. It starts even if the cluster is not up yet.
 
 Each flag can also be a variable (--tls-ca is VERDICT_TLS_CA) or a line of the
---config file. To listen beyond loopback, it needs the three --listen-… files and --users.`,
+--config file. To listen beyond loopback, it needs the three --listen-… files and --users.
+With --secret-file it needs --users or a socket file even on loopback, since its clients act as its user.`,
 		Example: `  verdict proxy --addr 127.0.0.1:7400,127.0.0.1:7403 --listen 127.0.0.1:6379 &
   redis-cli SET {gig:A}:12 ann NX PX 600000`,
 		Args:    cobra.NoArgs,
@@ -48,6 +50,7 @@ Each flag can also be a variable (--tls-ca is VERDICT_TLS_CA) or a line of the
 			signal.Ignore(syscall.SIGHUP)  // until the proxy has started, and takes it as an order to reload
 			lines := logging.NewQueue(cmd.ErrOrStderr())
 			defer lines.Flush()
+			cfg.Cluster.Cluster, cfg.Access.ClusterCA = os.Getenv(variableFor("cluster")), r.tlsCA
 			cfg.Nodes, cfg.Version = r.addrs, release()
 			cfg.Logger, err = logging.New(lines, logFormat)
 			if err != nil {
@@ -71,7 +74,7 @@ Each flag can also be a variable (--tls-ca is VERDICT_TLS_CA) or a line of the
 	f.StringVar(&cfg.Access.Cert, "listen-cert", "", "`file` with the proxy's certificate; turns on TLS for both of its ports")
 	f.StringVar(&cfg.Access.Key, "listen-key", "", "`file` with that certificate's key")
 	f.StringVar(&cfg.Access.Users, "users", "", "`file` of the proxy's users, from 'verdict user'; its clients must then authenticate")
-	f.BoolVar(&cfg.Insecure, "insecure", false, "listen beyond loopback without TLS or without users")
+	f.BoolVar(&cfg.Insecure, "insecure", false, "listen beyond loopback without TLS or without users, or lend --secret-file to every account on the machine")
 	f.StringVar(&logFormat, "log-format", "text", "the log's `format`, text or json")
 	root.AddCommand(cmd)
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -26,6 +27,7 @@ type remote struct {
 	kept           *engine.AdminConn // if set, such verbs use it
 
 	tlsCA, user, secretFile string
+	cluster                 string // the only one to act on, if set
 }
 
 // newRemote adds the flags to cmd.
@@ -35,7 +37,12 @@ func newRemote(cmd *cobra.Command) *remote {
 	f.BoolVar(&r.json, "json", false, "print JSON")
 	f.DurationVar(&r.timeout, "timeout", 10*time.Second, "how long to wait for each answer")
 	r.addFlags(f)
-	cmd.PreRunE = func(*cobra.Command, []string) error { return fromEnv(f, "addr", "tls-ca", "user", "secret-file") }
+	cmd.PreRunE = func(*cobra.Command, []string) error {
+		if f.Lookup("cluster") == nil { // or the command founds one
+			r.cluster = os.Getenv(variableFor("cluster"))
+		}
+		return fromEnv(f, "addr", "tls-ca", "user", "secret-file")
+	}
 	return r
 }
 
@@ -55,7 +62,7 @@ func (r *remote) options() (o client.Options, err error) {
 	if r.timeout <= 0 {
 		return o, fmt.Errorf("--timeout is %v; give a positive duration such as 10s", r.timeout)
 	}
-	o.Timeout, o.Username = r.timeout, r.user
+	o.Timeout, o.Username, o.Cluster = r.timeout, r.user, r.cluster
 	o.Patient = true // a write is tried until it commits, unless --once is given
 	if r.tlsCA != "" {
 		o.TLS, err = certs.Trust(r.tlsCA)
@@ -79,6 +86,15 @@ func (r *remote) dial(ctx context.Context) (*client.Client, error) {
 		return nil, err
 	}
 	return client.Dial(ctx, r.addrs, o)
+}
+
+// findCluster returns the random name of the cluster that dial would find.
+func (r *remote) findCluster(ctx context.Context) (string, error) {
+	o, err := r.engineOptions()
+	if err != nil {
+		return "", err
+	}
+	return engine.FindCluster(ctx, r.addrs, o)
 }
 
 // printJSON writes v on one line.

@@ -40,7 +40,7 @@ any of them, the whole cart becomes void, and is named: its buyer may have paid.
 
 // repairCarts asks for the cluster's ID and its number of groups, unless it is given them.
 func (r remote) repairCarts(ctx context.Context, clusterID string, groups int) (carts.Report, error) {
-	o, err := r.options()
+	access, err := r.engineOptions()
 	if err == nil && clusterID == "" {
 		var status server.Status
 		err = r.admin(ctx, "status", nil, &status)
@@ -49,7 +49,6 @@ func (r remote) repairCarts(ctx context.Context, clusterID string, groups int) (
 	if err != nil {
 		return carts.Report{}, err
 	}
-	access := engine.Options{TLS: o.TLS, Username: o.Username, Password: o.Password, Names: resolver, Timeout: r.timeout}
 	return carts.Repair(ctx, engine.PlainConn{Addrs: r.addrs, Options: access, Cluster: clusterID}, groups)
 }
 

@@ -23,7 +23,7 @@ type InitRequest struct {
 	Cluster  string   `json:"cluster,omitempty"` // a name for it; by default, the --cluster that all the nodes have
 	Nodes    []string `json:"nodes"`             // peer addresses; by default, the node asked
 	Groups   int      `json:"groups"`
-	Replicas int      `json:"replicas"` // by default 5, or as many as there are nodes
+	Replicas int      `json:"replicas"` // by default that of Layout or 5, or as many as there are nodes
 
 	IfNeeded bool `json:"if_needed,omitempty"` // it is no error if the nodes already form the cluster named Cluster
 
@@ -31,8 +31,15 @@ type InitRequest struct {
 
 	Settings cluster.Choices `json:"settings,omitempty"`  // these beat the nodes' flags
 	BackedUp cluster.Choices `json:"backed_up,omitempty"` // the settings in a backup, which the nodes' flags beat
+	Layout   Layout          `json:"layout,omitzero"`     // in a backup
 
 	Succeeds []string `json:"succeeds,omitempty"` // for the restore of a salvaged file; see [cluster.Map]
+}
+
+// A Layout is the settings that say where replicas and leaders go. A restore keeps them as far as its nodes allow.
+type Layout struct {
+	Replicas   int    `json:"replicas,omitempty"`
+	LeaderZone string `json:"leader_zone,omitempty"`
 }
 
 // A FoundingPlan founds a cluster. It can be handed out any number of times, because
@@ -271,7 +278,7 @@ func (f *founder) planFor(ctx context.Context, nodes []description, req InitRequ
 		if i := slices.IndexFunc(nodes, func(d description) bool { return d.Restoring }); i >= 0 {
 			return nil, fmt.Errorf("a restore onto %s has failed, and no node has the backup: run restore again, or empty the nodes' folders if you want an empty cluster", nodes[i].Node.Name)
 		}
-		return newFoundingPlan(nodes, req)
+		return f.newPlan(ctx, nodes, req)
 	}
 	first := members[0]
 	errTaken := fmt.Errorf("%s already belongs to cluster %s, and a cluster is founded only once; to add or bring back a node, start it with --join and --cluster", first.Node.Name, first.Cluster)
@@ -294,6 +301,15 @@ func (me *identity) givePlan(context.Context, none) (*FoundingPlan, error) {
 	return me.record.Load().FoundingPlan, nil
 }
 
+// newPlan is newFoundingPlan, unless the links are too slow for that plan.
+func (f *founder) newPlan(ctx context.Context, nodes []description, req InitRequest) (*FoundingPlan, error) {
+	c, err := newFoundingPlan(nodes, req)
+	if err == nil {
+		err = f.checkRoundTrips(ctx, c.Map)
+	}
+	return c, err
+}
+
 func newFoundingPlan(nodes []description, req InitRequest) (c *FoundingPlan, err error) {
 	if err := checkFounders(nodes); err != nil {
 		return nil, err
@@ -308,8 +324,11 @@ func newFoundingPlan(nodes []description, req InitRequest) (c *FoundingPlan, err
 	if err != nil {
 		return nil, err
 	}
-	c.Map, err = placement.Found(strings.ToLower(rand.Text()[:12]), listings, req.Groups, cmp.Or(req.Replicas, min(5, len(nodes))))
+	c.Map, err = placement.Found(strings.ToLower(rand.Text()[:12]), listings, req.Groups, cmp.Or(req.Replicas, min(cmp.Or(req.Layout.Replicas, 5), len(nodes))))
 	if err == nil {
+		if slices.ContainsFunc(listings, func(n cluster.Node) bool { return n.Zone == req.Layout.LeaderZone }) {
+			c.Map.LeaderZone = req.Layout.LeaderZone
+		}
 		c.Map.Name = name
 		c.Map.Settings, err = foundingSettings(nodes, req)
 	}

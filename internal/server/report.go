@@ -15,10 +15,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/storage/store"
 )
 
-const (
-	writeCost = 4   // in reads, for a leader's load
-	maxLag    = 256 // entries, for a member that counts as keeping up
-)
+const writeCost = 4 // in reads, for a leader's load
 
 type report struct {
 	placement.Report
@@ -96,11 +93,6 @@ func (rp *reporter) summarise(r replica.Report) placement.Replica {
 	if r.Leading {
 		summary.Date = max(r.Time, r.Floor+1) // after a recovery, the floor is ahead
 	}
-	for _, p := range r.Peers {
-		keepsUp := p.Active && p.Trusted && p.Match > 0 && p.Match+maxLag >= r.Commit
-		if p.Node == rp.self || keepsUp {
-			summary.Healthy = append(summary.Healthy, p.Node)
-		}
-	}
+	summary.Healthy = r.Healthy()
 	return summary
 }

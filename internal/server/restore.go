@@ -47,7 +47,7 @@ func (f *founder) planRestore(ctx context.Context, req InitRequest) (*FoundingPl
 		}
 		names = append(names, d.Node.Name)
 	}
-	c, err := newFoundingPlan(nodes, req)
+	c, err := f.newPlan(ctx, nodes, req)
 	if err != nil {
 		return nil, err
 	}
@@ -114,7 +114,7 @@ func isFounding(m *cluster.Map) bool {
 	if err != nil || m.Settings.Version != 1 || m.Settings.Choices().Check() != nil {
 		return false
 	}
-	want.Name, want.Settings, want.Succeeds = m.Name, m.Settings, m.Succeeds
+	want.Name, want.Settings, want.Succeeds, want.LeaderZone = m.Name, m.Settings, m.Succeeds, m.LeaderZone
 	return reflect.DeepEqual(m, want)
 }
 

@@ -29,6 +29,7 @@ type Status struct {
 	Outages   []Outage      `json:"outages,omitempty"` // of the groups that have no leader
 
 	Majorities []placement.ZoneMajority `json:"zone_majorities,omitempty"`
+	Replicas   int                      `json:"replicas,omitempty"` // that each group should have
 	LeaderZone string                   `json:"leader_zone,omitempty"`
 
 	Settings cluster.Settings `json:"settings,omitzero"`
@@ -97,7 +98,7 @@ func statusOf(m *cluster.Map, found findings) Status {
 	v := found.view(m)
 	status := Status{Cluster: m.Cluster, Name: m.Name, Version: m.Version, Paused: m.Paused, LeaderZone: m.LeaderZone, Placement: groupStatus(m, v, cluster.PlacementGroup)}
 	status.Settings, status.Succeeds, status.Salvaged = m.Settings, m.Succeeds, v.SalvageBegun()
-	status.Level = m.CurrentLevel()
+	status.Level, status.Replicas = m.CurrentLevel(), m.Replicas
 	status.Outages = describeOutages(m, placement.Outages(m, v))
 	status.Majorities = placement.ZoneMajorities(m, v)
 	replicas, leaders := map[cluster.NodeID]int{}, map[cluster.NodeID]int{}

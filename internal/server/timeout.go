@@ -1,12 +1,16 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"math"
+	"slices"
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/core/placement"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/network/transport"
 	"github.com/tallyhoe/verdict/internal/sys/sleep"
 )
 
@@ -40,13 +44,73 @@ func (s *surveyor) checkRoundTrips(ctx context.Context, timeout time.Duration) e
 			return ctx.Err()
 		}
 	}
-	slowest, trip := meter.slowest()
+	slowest, trip := meter.slowest() // a node that is down must not block the change
+	return checkTrip(s.cached(), slowest, trip, timeout)
+}
+
+// checkRoundTrips is the surveyor's, for nodes that have no cluster yet, and so send no pings.
+func (f *founder) checkRoundTrips(ctx context.Context, m *cluster.Map) error {
+	neighbours := map[cluster.NodeID][]cluster.Node{} // each link once
+	for _, g := range m.GroupIDs() {
+		for _, from := range m.Group(g).Intended {
+			for _, id := range m.Group(g).Intended {
+				if to, _ := m.Node(id); from < id && !slices.Contains(neighbours[from], to) {
+					neighbours[from] = append(neighbours[from], to)
+				}
+			}
+		}
+	}
+	timeout := m.Settings.ElectionTimeout
+	_, errs := eachOf(foundingCalls, m.Nodes, func(n cluster.Node) (none, error) {
+		// A node of an earlier release lacks the verb, and one that is down fails the founding later.
+		slowest, _ := call[timedTrip](ctx, f.calls, workTimeout, n.Peer, "trips", tripsRequest{neighbours[n.ID], timeout / timeoutTrips})
+		return none{}, checkTrip(m, link{n.ID, slowest.To}, slowest.Trip, timeout)
+	})
+	return cmp.Or(errs...)
+}
+
+type tripsRequest struct {
+	To     []cluster.Node `json:"to"`
+	Enough time.Duration  `json:"enough_ns"` // a link that has been as fast is not timed again
+}
+
+type timedTrip struct {
+	To   cluster.NodeID `json:"to"`
+	Trip time.Duration  `json:"trip_ns"`
+}
+
+// findSlowLink times calls to some nodes, and returns one whose least round trip is too long, if there is any.
+func (f *founder) findSlowLink(ctx context.Context, req tripsRequest) (timedTrip, error) {
+	const atOnce = 16
+	for nodes := range slices.Chunk(req.To, atOnce) {
+		trips, _ := each(nodes, func(n cluster.Node) (time.Duration, error) { return f.leastTrip(ctx, n.Peer, req.Enough) })
+		if worst := slices.Max(trips); worst > req.Enough {
+			return timedTrip{nodes[slices.Index(trips, worst)].ID, worst}, nil
+		}
+	}
+	return timedTrip{}, nil
+}
+
+func (f *founder) leastTrip(ctx context.Context, addr string, enough time.Duration) (time.Duration, error) {
+	const leastTries = 3
+	least := time.Duration(math.MaxInt64)
+	for began, tries := time.Now(), 0; least > enough && (tries < leastTries || time.Since(began) < measureFor); tries++ {
+		_, sent, err := timedCall[description](ctx, f.calls, 5*askTimeout, transport.Callee{Addr: addr}, "describe", nil)
+		if err != nil {
+			return 0, err
+		}
+		least = min(least, time.Since(sent))
+	}
+	return least, nil
+}
+
+func checkTrip(m *cluster.Map, slowest link, trip, timeout time.Duration) error {
 	if timeoutTrips*trip <= timeout {
-		return nil // a node that is down must not block the change
+		return nil
 	}
 	least := (timeoutTrips * trip).Truncate(time.Millisecond) + time.Millisecond
 	return fmt.Errorf("election-timeout must be at least %v, not %v: a round trip between %s and %s takes %v, and a leader needs %d to be elected and stay in office; ten are advised",
-		least, timeout, placement.NodeName(s.cached(), slowest.from), placement.NodeName(s.cached(), slowest.to), trip.Round(10*time.Microsecond), timeoutTrips)
+		least, timeout, placement.NodeName(m, slowest.from), placement.NodeName(m, slowest.to), trip.Round(10*time.Microsecond), timeoutTrips)
 }
 
 // A tripMeter finds the least round trip of each link, among the pings that end after its first

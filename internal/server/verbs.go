@@ -52,6 +52,7 @@ func (s *server) adminVerbs() verbs {
 func (s *server) peerVerbs() verbs {
 	return verbs{
 		"describe": verb(s.describe),
+		"trips":    verb(s.founder.findSlowLink),
 		"charter":  verb(s.givePlan),
 		"found":    verb(s.found),
 		"loaded":   verb(s.checkLoaded),
@@ -102,8 +103,12 @@ const startWait = 2 * time.Second
 func (s *server) serveAdmin(ctx context.Context, name string, arg []byte) ([]byte, error) {
 	serve := s.adminVerbs().serve(s.wired)
 	reply, err := serve(ctx, name, arg)
-	if err != errStarting { // if it is wrapped, it is some other step's, and the verb may have acted
+	refusal, refused := err.(notMemberError) // if it is wrapped, it is some other step's, and the verb may have acted
+	if !refused {
 		return reply, err
+	}
+	if refusal.error != errStarting {
+		return nil, api.NotReady(err.Error()) // so that the command goes on to a member
 	}
 	select {
 	case <-s.admitted:
@@ -154,12 +159,15 @@ func verb[Arg, Reply any](f func(context.Context, Arg) (Reply, error)) handler {
 	}
 }
 
+// A notMemberError says why a verb was not begun.
+type notMemberError struct{ error }
+
 // memberVerb is for what needs a running node.
 func memberVerb[Arg, Reply any](s *server, f func(context.Context, Arg) (Reply, error)) handler {
 	h := verb(f)
 	return func(ctx context.Context, text []byte) ([]byte, error) {
 		if !s.isMember() {
-			return nil, s.joiner.notMember()
+			return nil, notMemberError{s.joiner.notMember()}
 		} else if err := s.peers.Vet(ctx); err != nil {
 			return nil, err
 		}

@@ -296,5 +296,5 @@ Some were found twice: A4 is P3, M11 is X8, M14 is F3, S3 is X1, W2 is P5, and W
 - [X10. A node at another's address answered calls for it](X10-a-call-did-not-name-its-receiver.md)
 - [X11. An empty node of the same name was taken for a twin](X11-an-empty-namesake-was-taken-for-a-twin.md)
 - [X12. An empty node joined another cluster](X12-an-empty-node-joined-another-cluster.md)
-- [X13. With TLS, a wrong wall clock kept a node from starting](X13-a-wrong-clock-with-tls.md) **open**
+- [X13. With TLS, a wrong wall clock kept a node from starting](X13-a-wrong-clock-with-tls.md)
 - [X14. A flood on the peer port could still use up a node's files for a moment](X14-the-peer-port-accepted-faster-than-it-counted.md)

@@ -1,6 +1,6 @@
 # X13. With TLS, a wrong wall clock kept a node from starting
 
-**Expected to fail:** TestANodeWhoseClockIsBehindAcceptsANewerCertificate.
+What this entry left open was mended by [K48](K48-a-newer-certificate-and-a-slow-clock.md).
 
 **How it showed.** A machine that comes back from a power cut with its clock in the past found its own certificate "not yet valid", and the node refused to start.
 The fault model allowed wall clocks to show any time, and did not mention certificates.
@@ -20,7 +20,7 @@ The group time in its own folder would help only with certificates from before i
 
 **Cost.** A certificate that really is dated in the future gets a warning at the start, where it got an error. Peers still refuse it.
 
-**Tests.** TestANodeWhoseClockIsBehindStartsAndConnects, TestAnExpiredCertificateIsRefused. TestANodeWhoseClockIsBehindAcceptsANewerCertificate is expected to fail.
+**Tests.** TestANodeWhoseClockIsBehindStartsAndConnects, TestAnExpiredCertificateIsRefused.
 
 **Checked** by a model that did not write the fix: the first test fails without the fix, and the tests passed when repeated. By reading, the time is only ever moved forward, so no expired certificate is newly accepted.
 The rest was left open: it gives no wrong answer, and its mending would change how peers are authenticated.

@@ -20,6 +20,7 @@ spec:
           args:
             - proxy
             - --listen=127.0.0.1:6379
+            - --insecure # only the pod's own containers can reach its loopback
             - --log-format=json
             {{- include "verdict.clientFlags" (list . "gateway") | nindent 12 }}
           {{- include "verdict.containerSecurity" . | nindent 10 }}

@@ -128,8 +128,13 @@ func Replace(m *cluster.Map, v View, dead func(cluster.NodeID) bool) *cluster.Ma
 			if !dead(from) || v.Group(g).Healthy(from) { // it may be hidden from the observer alone
 				continue
 			}
-			if to := d.bestHost(g, from); to != 0 && d.zoneCost(g, from, to) <= 0 {
-				d.swap(g, from, to)
+			roomy := *d // a move to any other would wait
+			roomy.hosts = slices.DeleteFunc(slices.Clone(d.hosts), func(n cluster.NodeID) bool { return !hasRoom(d.Map, v, n, g) })
+			for _, to := range []cluster.NodeID{roomy.bestHost(g, from), d.bestHost(g, from)} {
+				if to != 0 && d.zoneCost(g, from, to) <= 0 {
+					d.swap(g, from, to)
+					break
+				}
 			}
 		}
 	}

@@ -50,7 +50,7 @@ func generate(ctx context.Context, p *part, me int) error {
 			others.Go(func() { p.problem(sendBurst(ctx, p, me, i)) })
 		}
 	}
-	err = bench.Wait()
+	err = load.UnlessUnanswered(bench.Wait())
 	if err != nil {
 		err = fmt.Errorf("bench failed, or outlasted the run's audit: %w: %s", err, p.lastLogged())
 	}

@@ -23,7 +23,7 @@ const warmup = time.Second
 func (t *trial) sale(windows time.Duration, flags string) (*load.Result, error) {
 	flags = fmt.Sprintf("%s --json --local %s --warmup %v --duration %v", flags, t.dir, warmup, windows*t.Window)
 	out, err := t.cluster.Run(t.ctx, "bench", strings.Fields(flags)...)
-	if err != nil || windows == 0 {
+	if load.UnlessUnanswered(err) != nil || windows == 0 {
 		return nil, err
 	}
 	result := new(load.Result)

@@ -23,7 +23,12 @@ import (
 )
 
 // Files names what is loaded. Without Cert there is no TLS, and without Users no authentication.
-type Files struct{ CA, Cert, Key, Users string }
+type Files struct {
+	CA, Cert, Key, Users string
+
+	Proxy     bool   // so Cert must not be a node's
+	ClusterCA string // the authorities that a proxy's nodes have, if any
+}
 
 // Keys are the contents of the [Files].
 type Keys struct {
@@ -72,7 +77,13 @@ func (k *Keys) add(name string, load func(textfile.Reader) error, paths ...strin
 }
 
 func (k *Keys) loadCerts(read textfile.Reader, f Files, hosts []string) error {
-	if err := k.Certs.Load(read, f.CA, f.Cert, f.Key, hosts...); err != nil {
+	var err error
+	if f.Proxy {
+		err = k.Certs.LoadForProxy(read, f.CA, f.Cert, f.Key, f.ClusterCA)
+	} else {
+		err = k.Certs.Load(read, f.CA, f.Cert, f.Key, hosts...)
+	}
+	if err != nil {
 		return err
 	}
 	if time.Until(k.Certs.Expires()) < renewalNotice {

@@ -1,11 +1,13 @@
 package access
 
 import (
+	"cmp"
 	"crypto/tls"
 	"fmt"
 	"net"
 	"net/http"
 	"net/netip"
+	"net/url"
 	"os"
 	"slices"
 	"strings"
@@ -50,14 +52,29 @@ func roleForPage(r *http.Request) auth.Role {
 // Such a page cannot read the answers, but it could keep the node busy, with the visitor's secret.
 func refuseOtherSites(pages http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		site := r.Header.Get("Sec-Fetch-Site")
-		link := r.Header.Get("Sec-Fetch-Dest") == "document" && !strings.HasPrefix(r.URL.Path, "/debug/")
-		if (site == "cross-site" || site == "same-site") && !link {
+		site, isLink := siteOf(r)
+		profile := strings.HasPrefix(r.URL.Path, "/debug/")
+		if profile && site == "" && strings.HasPrefix(r.UserAgent(), "Mozilla/") {
+			http.Error(w, "at this address a browser does not say which site has sent it; use localhost, TLS or 'go tool pprof'", http.StatusForbidden)
+			return
+		}
+		if (site == "cross-site" || site == "same-site") && (profile || !isLink) {
 			http.Error(w, "a page of another site may not ask for this; open its address yourself", http.StatusForbidden)
 			return
 		}
 		pages.ServeHTTP(w, r)
 	})
+}
+
+// siteOf returns a request's Sec-Fetch-Site. Browsers send that only to addresses that they take for
+// secure. Elsewhere another site shows in the Referer, unless its page withholds that.
+func siteOf(r *http.Request) (site string, isLink bool) {
+	site = r.Header.Get("Sec-Fetch-Site")
+	from, err := url.Parse(r.Referer())
+	if site == "" && err == nil && from.Host != "" && hostOf(from.Host) != hostOf(cmp.Or(r.Header.Get("X-Forwarded-Host"), r.Host)) {
+		return "cross-site", r.Method == http.MethodGet && strings.HasPrefix(r.Header.Get("Accept"), "text/html")
+	}
+	return site, r.Header.Get("Sec-Fetch-Dest") == "document"
 }
 
 // refuseOtherHosts is for a port without TLS or users. A site can let its own name resolve to

@@ -120,3 +120,22 @@ func TestThePortsTogetherKeepToTheRateOfHandshakes(t *testing.T) {
 		}
 	})
 }
+
+func TestRunsAtTheSameTimeShareOneAuthority(t *testing.T) {
+	dir, errs := t.TempDir(), make(chan error, 20)
+	for i := range cap(errs) {
+		go func() {
+			name := string(rune('a' + i))
+			err := Issue(dir, name, nil, Year)
+			if err == nil {
+				_, err = load(dir, name)
+			}
+			errs <- err
+		}()
+	}
+	for range cap(errs) {
+		if err := <-errs; err != nil {
+			t.Error(err)
+		}
+	}
+}

@@ -7,8 +7,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/tallyhoe/verdict/internal/lab/mark"
 )
 
 // The clock in a synctest bubble starts in the year 2000, so it is far behind the real one.
@@ -48,7 +46,7 @@ func TestANodeWhoseClockIsBehindAcceptsANewerCertificate(t *testing.T) {
 		must(t, Issue(dir, "n2", nil, Year))
 	})
 	synctest.Test(t, func(*testing.T) { err = startAndConnect(dir) })
-	must(mark.OpenBug(t, "X13", "expired or is not yet valid"), err)
+	must(t, err)
 }
 
 // This is also what keeps a node from starting whose clock is years ahead.

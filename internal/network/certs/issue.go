@@ -24,6 +24,7 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/sys/textfile"
+	"github.com/tallyhoe/verdict/internal/sys/wholefile"
 )
 
 const (
@@ -48,6 +49,18 @@ func Paths(dir, name string) (cert, key string) {
 // Issue makes a node's certificate, good for hosts and for loopback. It first
 // makes the authority if dir has none. It overwrites nothing.
 func Issue(dir, name string, hosts []string, life time.Duration) error {
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return err
+	}
+	folder, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	defer folder.Close()
+	return wholefile.WithLock(folder, func() error { return issue(dir, name, hosts, life) })
+}
+
+func issue(dir, name string, hosts []string, life time.Duration) error {
 	ca, err := authority(dir)
 	if err != nil {
 		return err
@@ -89,9 +102,11 @@ func sign(dir, name string, c *x509.Certificate, life time.Duration, ca *tls.Cer
 		return err
 	}
 	if ca == nil {
+		c.NotBefore = time.Now().Add(-backdate)
 		ca = &tls.Certificate{Leaf: c, PrivateKey: key}
 	}
-	c.NotBefore, c.NotAfter = time.Now().Add(-backdate), time.Now().Add(life)
+	// All begin with their authority, so no clock is too far behind for one of them and right for another.
+	c.NotBefore, c.NotAfter = ca.Leaf.NotBefore, time.Now().Add(life)
 	certDER, err := x509.CreateCertificate(rand.Reader, c, ca.Leaf, key.Public(), ca.PrivateKey)
 	if err != nil {
 		return err
@@ -100,22 +115,21 @@ func sign(dir, name string, c *x509.Certificate, life time.Duration, ca *tls.Cer
 	if err != nil {
 		return err
 	}
-	if err := os.MkdirAll(dir, 0o755); err != nil {
-		return err
-	}
 	certPath, keyPath := Paths(dir, name)
 	if err := create(keyPath, 0o600, "PRIVATE KEY", keyDER); err != nil {
 		return err
 	}
-	return create(certPath, 0o644, "CERTIFICATE", certDER)
+	err = create(certPath, 0o644, "CERTIFICATE", certDER)
+	if err != nil {
+		os.Remove(keyPath) // it would not fit a certificate that is there, and would block the next run
+	}
+	return err
 }
 
 func create(path string, mode fs.FileMode, kind string, der []byte) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
+	err := wholefile.Create(path, mode, pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der}))
 	if errors.Is(err, fs.ErrExist) {
 		return fmt.Errorf("%s exists; to replace a certificate, first remove it and its key", path)
-	} else if err != nil {
-		return err
 	}
-	return errors.Join(pem.Encode(file, &pem.Block{Type: kind, Bytes: der}), file.Close())
+	return err
 }

@@ -43,6 +43,28 @@ type loaded struct {
 
 // Load reads a node's files, and takes them if others will accept it at each of hosts.
 func (n *Node) Load(read textfile.Reader, caPath, certPath, keyPath string, hosts ...string) error {
+	return n.load(read, caPath, certPath, keyPath, func(pair tls.Certificate, roots *x509.CertPool) (time.Time, error) {
+		expires, err := vetNode(pair, roots, hosts)
+		if err != nil {
+			err = fmt.Errorf("%w; check this machine's clock, or make another with 'verdict certs'", err)
+		}
+		return expires, err
+	})
+}
+
+// LoadForProxy is Load for any server's certificate, but not for one that is a node's by the authorities in clusterCA.
+func (n *Node) LoadForProxy(read textfile.Reader, caPath, certPath, keyPath, clusterCA string) error {
+	return n.load(read, caPath, certPath, keyPath, func(pair tls.Certificate, roots *x509.CertPool) (time.Time, error) {
+		if nodes, err := Trust(clusterCA); err == nil {
+			if _, err := vetNode(pair, nodes.RootCAs, nil); err == nil {
+				return time.Time{}, errors.New("with it, this machine could pass for a node; make one in a folder of its own, with 'verdict certs --dir'")
+			}
+		}
+		return vet(pair, roots, nil, x509.ExtKeyUsageServerAuth)
+	})
+}
+
+func (n *Node) load(read textfile.Reader, caPath, certPath, keyPath string, check func(tls.Certificate, *x509.CertPool) (time.Time, error)) error {
 	base, err := trust(read, caPath)
 	if err != nil {
 		return err
@@ -51,9 +73,9 @@ func (n *Node) Load(read textfile.Reader, caPath, certPath, keyPath string, host
 	if err != nil {
 		return fmt.Errorf("%s and %s: %w", certPath, keyPath, err)
 	}
-	expires, err := vet(pair, base.RootCAs, hosts)
+	expires, err := check(pair, base.RootCAs)
 	if err != nil {
-		return fmt.Errorf("%s would be refused: %w; check this machine's clock, or make another with 'verdict certs'", certPath, err)
+		return fmt.Errorf("%s would be refused: %w", certPath, err)
 	}
 	base.Certificates = []tls.Certificate{pair}
 	n.current.Store(&loaded{base, forPeers(base), expires})
@@ -69,8 +91,13 @@ func loadPair(read textfile.Reader, certPath, keyPath string) (tls.Certificate, 
 	return tls.X509KeyPair(cert, key)
 }
 
+func vetNode(pair tls.Certificate, roots *x509.CertPool, hosts []string) (time.Time, error) {
+	expires, err := vet(pair, roots, hosts, x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth)
+	return expires, cmp.Or(err, requireNode(pair.Leaf))
+}
+
 // vet checks pair, and returns when the last of its chains to an authority ends.
-func vet(pair tls.Certificate, roots *x509.CertPool, hosts []string) (expires time.Time, err error) {
+func vet(pair tls.Certificate, roots *x509.CertPool, hosts []string, usages ...x509.ExtKeyUsage) (expires time.Time, err error) {
 	o := x509.VerifyOptions{CurrentTime: timeFor(pair.Leaf), Roots: roots, Intermediates: x509.NewCertPool()}
 	for _, der := range pair.Certificate[1:] {
 		c, err := x509.ParseCertificate(der)
@@ -80,7 +107,7 @@ func vet(pair tls.Certificate, roots *x509.CertPool, hosts []string) (expires ti
 		o.Intermediates.AddCert(c)
 	}
 	var chains [][]*x509.Certificate
-	for _, usage := range []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth} {
+	for _, usage := range usages {
 		o.KeyUsages = []x509.ExtKeyUsage{usage}
 		chains, err = pair.Leaf.Verify(o)
 		if err != nil {
@@ -98,7 +125,7 @@ func vet(pair tls.Certificate, roots *x509.CertPool, hosts []string) (expires ti
 			expires = first.NotAfter
 		}
 	}
-	return expires, requireNode(pair.Leaf)
+	return expires, nil
 }
 
 // timeFor returns the time by which the holder of own judges certificates. A clock from before own

@@ -30,6 +30,7 @@ type Options struct {
 	SpreadReads        bool
 	TLS                *tls.Config
 	Username, Password string
+	Cluster            string
 	Dial               func(ctx context.Context, addr string) (net.Conn, error)
 	Observe            func(Event)
 
@@ -105,6 +106,7 @@ func Dial(ctx context.Context, addrs []string, o Options) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
+	o.Cluster = "" // from here on, the Client keeps to the cluster that it has found
 	c := &Client{
 		opts:        o,
 		maxSettling: 2 * int64(min(o.MaxPending, math.MaxInt32)) * int64(len(t.Groups)),

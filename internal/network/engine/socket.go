@@ -154,7 +154,11 @@ func openRecord(ctx context.Context, addr string, o *Options, further [][]string
 	}
 	greeting = append(greeting, further...)
 	s := &socket{Conn: rawsocket.Wrap(nc)}
-	if _, err := s.converse(ctx, greeting...); err != nil {
+	_, err = s.converse(ctx, greeting...)
+	if err == nil && o.Cluster != "" {
+		err = s.checkCluster(ctx, o.Cluster)
+	}
+	if err != nil {
 		s.Close()
 		return nil, fmt.Errorf("greeting the node at %s: %w", addr, err)
 	}

@@ -172,16 +172,12 @@ func (s sheet) replica(r replica.Report) {
 		return
 	}
 	slowest := r.Commit
-	var healthy []cluster.NodeID
 	for _, p := range r.Peers {
 		if p.Replica != r.Replica {
 			slowest = min(slowest, p.Match)
 		}
-		if p.Replica == r.Replica || p.Active && p.Trusted {
-			healthy = append(healthy, p.Node)
-		}
 	}
-	spare := r.Members.CountOn(healthy) - r.Members.Majority()
+	spare := r.Members.CountOn(r.Healthy()) - r.Members.Majority()
 	s.gauge("group_lag_entries", "Committed entries that the slowest member lacks. From leaders only.", behind(slowest, r.Commit), group...)
 	s.gauge("group_spare_voters", "Healthy voters beyond a majority. From leaders only.", float64(spare), group...)
 }

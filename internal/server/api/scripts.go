@@ -160,6 +160,7 @@ func scriptFlush(c *conn, args [][]byte) error {
 	if len(args) > 3 || len(args) == 3 && !syntax.Is(args[2], "sync") && !syntax.Is(args[2], "async") {
 		return syntax.ErrSyntax
 	}
+	c.caller().LogAction(c.server.cfg.Logger, "script flush", nil)
 	s := &c.server.scripts
 	s.mu.Lock()
 	s.loaded, s.seen = recentSources{}, recentSources{}

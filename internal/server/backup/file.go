@@ -29,6 +29,7 @@ type Header struct {
 	Groups  int       `json:"groups"`
 
 	Settings cluster.Settings `json:"settings,omitzero"`
+	server.Layout
 
 	// Only a salvage sets these.
 	Lost []placement.LostGroup `json:"lost,omitempty"`

@@ -159,3 +159,25 @@ func TestABackupFollowsAGroupThatHasMoved(t *testing.T) {
 		t.Errorf("the backup is %q", data)
 	}
 }
+
+func TestABackupReplacesNoFileThatAppearsMeanwhile(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "backup")
+	err := Take(t.Context(), twoGroups("n1"), path, func(int, int) { os.WriteFile(path, []byte("another"), 0o600) })
+	if text, _ := os.ReadFile(path); err == nil || string(text) != "another" {
+		t.Errorf("it ended with %v, and the file has %q", err, text)
+	}
+}
+
+func TestABackupWithoutGroupsIsRefused(t *testing.T) {
+	var b bytes.Buffer
+	writeHeader(&b, Header{})
+	if _, err := Verify(&b); err == nil {
+		t.Error("it passed")
+	}
+}
+
+func TestANodeWithDiskTroubleIsTheLastSource(t *testing.T) {
+	if newSources().acquire(server.GroupStatus{}, []server.NodeStatus{{Up: true, Trouble: "stalled"}, {Up: true}}) != 1 {
+		t.Error("it was the first")
+	}
+}

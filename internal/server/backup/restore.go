@@ -24,6 +24,7 @@ const uploads = 16
 // keep what they are sent in memory, and write nothing until every one of them has it all.
 func restore(ctx context.Context, ask Ask, h Header, req server.InitRequest, read groupReader, progress Progress) (*server.FoundingPlan, error) {
 	req.Groups, req.Succeeds, req.Clock = cmp.Or(req.Groups, h.Groups), h.Ends, time.Now().UnixMilli()
+	req.Layout = h.Layout
 	if h.Settings.Version != 0 {
 		req.BackedUp = h.Settings.Choices()
 	}

@@ -31,6 +31,9 @@ type scanner struct {
 func newScanner(in io.Reader) (*scanner, error) {
 	s := &scanner{in: bufio.NewReader(in)}
 	err := s.snapshot(headerMeta.Group, io.Discard, func(text []byte) error { return json.Unmarshal(text, &s.Header) })
+	if err == nil && s.Groups < 1 {
+		err = errors.New("its header lists no groups")
+	}
 	return s, err
 }
 

@@ -38,7 +38,7 @@ func (s *sources) acquire(g server.GroupStatus, nodes []server.NodeStatus) int {
 
 // cost is least for a healthy follower, which has the most time to spare.
 func (s *sources) cost(g server.GroupStatus, n server.NodeStatus) int {
-	if !n.Up || slices.Contains(g.Lagging, n.Name) || s.failures[n.Name] > 0 {
+	if !n.Up || n.Trouble != "" || slices.Contains(g.Lagging, n.Name) || s.failures[n.Name] > 0 {
 		return 2 + s.failures[n.Name]
 	} else if n.Name == g.Leader {
 		return 1

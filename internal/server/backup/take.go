@@ -19,6 +19,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/core/disk"
 	"github.com/tallyhoe/verdict/internal/server"
 	"github.com/tallyhoe/verdict/internal/storage/snapshot"
+	"github.com/tallyhoe/verdict/internal/sys/wholefile"
 )
 
 // An Ask sends an administrative verb to the node at addr or, if that is empty, to the operator's own choice.
@@ -106,7 +107,13 @@ func copyGroups(ctx context.Context, out io.Writer, groups, atOnce int, copyOf f
 }
 
 func headerOf(status server.Status) Header {
-	return Header{Cluster: status.Cluster, Began: time.Now().UTC().Truncate(time.Second), Groups: len(status.Groups), Settings: status.Settings}
+	h := Header{Cluster: status.Cluster, Began: time.Now().UTC().Truncate(time.Second), Groups: len(status.Groups), Settings: status.Settings}
+	h.LeaderZone = status.LeaderZone
+	// Too few replicas to survive a failure are no setting to keep, if the cluster merely lacked the nodes.
+	if status.Replicas >= 3 || status.Replicas < len(status.Nodes) {
+		h.Replicas = status.Replicas
+	}
+	return h
 }
 
 // create has write fill a new file, which gets its name only once it is whole and durable.
@@ -123,7 +130,10 @@ func create(path string, write func(*os.File) error) error {
 	if err := write(file); err != nil {
 		return err
 	}
-	return publish(file, path)
+	if err := file.Sync(); err != nil {
+		return err
+	}
+	return wholefile.Publish(file.Name(), path)
 }
 
 // A taker copies groups into spools, for several goroutines at once.
@@ -247,18 +257,4 @@ func (t *taker) copyTo(ctx context.Context, out io.Writer, req server.BackupRequ
 			return err
 		}
 	}
-}
-
-func publish(file *os.File, path string) error {
-	if err := file.Sync(); err != nil {
-		return err
-	} else if err := os.Rename(file.Name(), path); err != nil {
-		return err
-	}
-	dir, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	defer dir.Close()
-	return dir.Sync()
 }

@@ -45,7 +45,12 @@ func (c Config) openKeys() (*access.Keys, error) {
 		if err := errors.Join(checkLocal("--listen", c.Listen), checkLocal("--admin", c.Admin)); err != nil {
 			return nil, err
 		}
+		isFile := strings.HasPrefix(c.Listen, "unix:") && !strings.HasPrefix(c.Listen, "unix:@") // an abstract socket has no permissions
+		if c.Cluster.Password != "" && f.Users == "" && !isFile {
+			return nil, fmt.Errorf("--listen %s would let every account on this machine act with --secret-file; give --listen unix:PATH or --users, or --insecure if you trust them all", c.Listen)
+		}
 	}
+	f.Proxy = true
 	return access.Open(f, c.Logger)
 }
 

@@ -63,7 +63,7 @@ func TryLock(file *os.File) error { return flock(file, syscall.LOCK_EX|syscall.L
 func flock(file *os.File, how int) error {
 	for {
 		switch err := syscall.Flock(int(file.Fd()), how); err {
-		case nil:
+		case nil, syscall.ENOLCK, syscall.ENOTSUP, syscall.ENOSYS, syscall.EBADF: // a file system without locks is no reason to do nothing
 			return nil
 		case syscall.EINTR:
 		default:

@@ -1,0 +1,26 @@
+package placement
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+)
+
+func TestADeadNodesReplicaGoesToASpareThatHasRoom(t *testing.T) {
+	c := newModel(t, unzoned(3), 1, 3)
+	c.add("")
+	c.add("")
+	c.down[3] = true
+	v := c.viewWith(func(r *Report) {
+		if r.Node == 4 {
+			r.Room.KeysLimit = 1 << 20
+		}
+		for i := range r.Replicas {
+			r.Replicas[i].Bytes = 1 << 30
+		}
+	})
+	if m := Replace(c.m, v, func(n cluster.NodeID) bool { return n == 3 }); !slices.Contains(m.Group(0).Intended, 5) {
+		t.Errorf("the group is intended for %v", m.Group(0).Intended)
+	}
+}

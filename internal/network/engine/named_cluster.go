@@ -1,0 +1,35 @@
+package engine
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+)
+
+// ErrOtherCluster is wrapped by the error for a node that is not of [Options.Cluster].
+var ErrOtherCluster = errors.New("it belongs to another cluster")
+
+func (s *socket) checkCluster(ctx context.Context, name string) error {
+	var m cluster.Map
+	reply, err := s.converse(ctx, []string{"TOPOLOGY"})
+	if err == nil {
+		err = json.Unmarshal(reply.Text, &m)
+	}
+	if err == nil && !m.AnswersTo(name) {
+		err = fmt.Errorf("%w: %s, not %s", ErrOtherCluster, m.Cluster, name)
+	}
+	return err
+}
+
+// FindCluster returns the random name of the cluster that [Dial] would find.
+func FindCluster(ctx context.Context, addrs []string, o Options) (string, error) {
+	t, err := fetchTopology(ctx, addrs, new(o.withNames()), "", cmp.Or(o.Timeout, defaultTimeout))
+	if err != nil {
+		return "", err
+	}
+	return t.Cluster, nil
+}
