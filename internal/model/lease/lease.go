@@ -21,6 +21,9 @@ const (
 	// LongestTrip is the longest round trip that is allowed for.
 	LongestTrip = 600 * time.Millisecond
 
+	// ClockSamples is how many readings of a proxy's clock a node goes by.
+	ClockSamples = 5
+
 	// Past is a time so long ago that any lease from then has ended.
 	Past time.Duration = -1 << 60
 )

@@ -114,7 +114,7 @@ func Dial(ctx context.Context, addrs []string, o Options) (*Client, error) {
 		pollTimer:   pollTimer{timer: time.NewTimer(idlePollInterval)},
 		wakeMonitor: make(chan struct{}, 1),
 		epoch:       time.Now().Add(-time.Hour), // so that the zero Time is long ago
-		witnesses:   witnesses{clocks: map[string]lease.Witness{}},
+		witnesses:   witnesses{clocks: map[string]*lease.Witness{}},
 		groups:      make([]*group, len(t.Groups)),
 		polls:       polls{ticks: make([]atomic.Int64, len(t.Groups))},
 		behind:      make(chan struct{}, 1),

@@ -33,6 +33,7 @@ type conn struct {
 	opened  chan struct{} // closed once socket or openErr is set
 	socket  *socket
 	openErr error
+	made    settle.Time
 
 	mu        sync.Mutex
 	out       []byte
@@ -80,6 +81,9 @@ func (c *conn) send(x exchange, encode func([]byte) []byte) bool {
 	}
 	before := len(c.out)
 	c.out = encode(c.out)
+	if x.leaseEnd != 0 {
+		c.out = c.appendLeaseEnd(c.out, &x)
+	}
 	c.queued = append(c.queued, x)
 	if size := len(c.out) - before; size > bulky {
 		c.beginUpload(&x, size)
@@ -189,7 +193,7 @@ func (c *conn) run() {
 	c.node.openErr.Store(new(c.openErr))
 	c.node.opening.Add(-1)
 	if c.openErr == nil {
-		rc.roundTrip = client.Now() - began
+		rc.roundTrip, rc.clock = client.Now()-began, c.socket.clock
 		c.socket.partial = c.notePart
 		c.node.noteOpened(c)
 	}

@@ -20,6 +20,9 @@ func (d *driver) Send(t settle.Ticket, r *Request, fence uint64) {
 	} else {
 		x.group.observe(Attempted, t, r.ID, fence, Report{})
 	}
+	if r.Lease != nil && !r.Withdrawn {
+		x.leaseEnd = r.Expires
+	}
 	d.send(t.Node, x, func(dst []byte) []byte {
 		if r.Withdrawn {
 			return appendCommand(dst, "CANCEL", d.key, r.ID.String())

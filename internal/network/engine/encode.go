@@ -13,6 +13,7 @@ func appendCommand(dst []byte, words ...string) []byte { return resp.AppendBulks
 
 func appendPing(dst []byte) []byte { return appendCommand(dst, "PING") }
 
+// appendRequest leaves the end of any lease to [conn.appendLeaseEnd].
 func appendRequest(dst []byte, r *Request, fence uint64) []byte {
 	words := r.Data.Words
 	if r.Lease != nil {
@@ -33,12 +34,7 @@ func appendRequest(dst []byte, r *Request, fence uint64) []byte {
 		dst = appendID(resp.AppendBulk(dst, "REQ"), r.ID)
 		dst = appendTerm(resp.AppendBulk(dst, "FAILFAST"), "TERM", fence)
 	}
-	dst = append(dst, r.Data.Body...)
-	if r.Lease != nil { // the last word of ENCODED WRITE
-		var digits [20]byte
-		dst = resp.AppendBulk(dst, strconv.AppendInt(digits[:0], r.Expires.Milliseconds(), 10))
-	}
-	return dst
+	return append(dst, r.Data.Body...)
 }
 
 // appendFate asks about IDs of any of a group's slots under one key: outcomes are

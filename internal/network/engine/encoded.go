@@ -1,33 +1,16 @@
 package engine
 
 import (
-	"context"
 	"math/rand/v2"
 	"slices"
-	"strconv"
-	"sync"
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
-	"github.com/tallyhoe/verdict/internal/model/lease"
-	"github.com/tallyhoe/verdict/internal/network/arrival"
 	"github.com/tallyhoe/verdict/internal/network/resp"
 	"github.com/tallyhoe/verdict/internal/settle"
 )
 
 // This file has what only the proxy needs.
-
-// clockCommand tells a node this client's time, by which it reads the ends of leases.
-func (c *Client) clockCommand() []string {
-	return []string{"ENCODED", "CLOCK", strconv.FormatInt(c.Now().Milliseconds(), 10)}
-}
-
-// sendClock keeps the node's idea of that time from drifting.
-func (c *conn) sendClock() {
-	client := c.node.client
-	x := exchange{group: client.groups[0], kind: clock, sent: client.Now()}
-	c.send(x, func(dst []byte) []byte { return appendCommand(dst, client.clockCommand()...) })
-}
 
 // Unreached returns for how long the client may have been cut off from a group while requests waited for it.
 func (c *Client) Unreached(id cluster.GroupID) time.Duration {
@@ -90,50 +73,6 @@ func (c *Client) Map() *cluster.Map {
 		g.mu.Unlock()
 	}
 	return &m
-}
-
-// open opens a connection for requests. A proxy tells its time twice, a round
-// trip apart, so that one pause or cut cannot mislead the node about it.
-func (c *Client) open(ctx context.Context, addr string, o *Options, greeting ...[]string) (*socket, error) {
-	if !o.Encoded {
-		return open(ctx, addr, o, greeting...)
-	}
-	s, err := open(ctx, addr, o, c.clockCommand())
-	if err != nil {
-		return nil, err
-	}
-	for behind := true; behind && err == nil; {
-		asked := c.Now()
-		var reading resp.Token
-		reading, err = s.converse(ctx, c.clockCommand())
-		behind = err == nil && c.compareClock(addr, reading.N, asked)
-	}
-	if err == nil {
-		_, err = s.converse(ctx, greeting...)
-	}
-	if err != nil {
-		s.Close()
-		return nil, err
-	}
-	return s, nil
-}
-
-// witnesses holds the nodes' clocks, by address.
-type witnesses struct {
-	mu     sync.Mutex
-	clocks map[string]lease.Witness
-}
-
-// compareClock takes a node's answer to the clock command. If that shows that this
-// machine has stood still, it moves the clock of leases on, and reports so.
-func (c *Client) compareClock(addr string, millis int64, asked settle.Time) bool {
-	c.witnesses.mu.Lock()
-	defer c.witnesses.mu.Unlock()
-	w, now := c.witnesses.clocks[addr], c.Now()
-	missed := w.Compare(time.Duration(millis)*time.Millisecond, asked, now)
-	c.witnesses.clocks[addr] = w
-	arrival.SetMissed(arrival.Missed() + missed)
-	return missed > 0
 }
 
 // Check returns nil if one of a few groups, chosen at random, serves a read.

@@ -16,6 +16,8 @@ import (
 
 // An exchange is a command that awaits its reply on a connection.
 type exchange struct {
+	leaseEnd settle.Time // of a write, or 0
+
 	group     *group
 	kind      settle.Kind
 	versioned bool  // Read
@@ -63,6 +65,7 @@ func (x *exchange) tickets() iter.Seq2[settle.Ticket, outcome.ID] {
 type receiver struct {
 	client *Client
 	node   *node
+	clock  *nodeClock
 	now    settle.Time
 	items  []Item
 	ready  []finished // lent to each event
@@ -92,7 +95,7 @@ func (rc *receiver) reply(x *exchange, r resp.Reply) error {
 		x.question.text <- bytes.Clone(r.Next().Text) // an error's text is no topology
 		return nil
 	case clock:
-		rc.client.compareClock(rc.node.addr, r.Next().N, x.sent)
+		rc.client.compareClock(rc.clock, r.Next().N, x.sent)
 		return nil
 	case ping:
 		return nil

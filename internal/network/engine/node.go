@@ -42,7 +42,7 @@ func (n *node) conn(i int) *conn {
 		if c := n.conns[i].Load(); c != nil {
 			return c
 		}
-		c := &conn{node: n, place: &n.conns[i], opened: make(chan struct{}), flushing: true}
+		c := &conn{node: n, made: n.client.Now(), place: &n.conns[i], opened: make(chan struct{}), flushing: true}
 		if c.place.CompareAndSwap(nil, c) {
 			n.opening.Add(1)
 			go c.run()

@@ -23,6 +23,9 @@ type socket struct {
 	filled   bool      // the latest read had no room to spare
 	needed   time.Time // when more than ampleReadBuffer was last in use
 
+	greeted string     // the last reply to the greeting
+	clock   *nodeClock // nil unless this is a proxy's
+
 	partial func(size int) // if set, it is told when a read leaves a reply incomplete
 }
 
@@ -154,7 +157,8 @@ func openRecord(ctx context.Context, addr string, o *Options, further [][]string
 	}
 	greeting = append(greeting, further...)
 	s := &socket{Conn: rawsocket.Wrap(nc)}
-	_, err = s.converse(ctx, greeting...)
+	last, err := s.converse(ctx, greeting...)
+	s.greeted = string(last.Text)
 	if err == nil && o.Cluster != "" {
 		err = s.checkCluster(ctx, o.Cluster)
 	}
@@ -162,6 +166,7 @@ func openRecord(ctx context.Context, addr string, o *Options, further [][]string
 		s.Close()
 		return nil, fmt.Errorf("greeting the node at %s: %w", addr, err)
 	}
+	s.greeted = string(last.Text)
 	return s, nil
 }
 

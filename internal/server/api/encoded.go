@@ -24,9 +24,9 @@ const encodedWrite = "encoded|write"
 const errNoClock failure = "ERR ENCODED WRITE goes inside REQ, after ENCODED CLOCK"
 
 // A proxyClock relates a proxy's clock to this process's. Each sample is too large by its time on the way,
-// so the least counts. A proxy closes a silent connection after three samples, so no cut delays them all.
+// so the least counts. The proxy allows for that one's.
 type proxyClock struct {
-	offsets [5]time.Duration
+	offsets [lease.ClockSamples]time.Duration
 	samples int
 }
 

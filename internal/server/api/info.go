@@ -1,6 +1,7 @@
 package api
 
 import (
+	"crypto/rand"
 	"fmt"
 	"os"
 	"slices"
@@ -85,6 +86,7 @@ func (s *Server) infoSections() []infoSection {
 			"redis_mode", mode,
 			"verdict_version", s.cfg.Version,
 			"process_id", os.Getpid(),
+			"run_id", runID,
 			"uptime_in_seconds", int(time.Since(s.started).Seconds()))},
 		{"Clients", fields("connected_clients", s.budget.conns.Load(), "blocked_clients", 0, "held_bytes", held)},
 		{"Memory", fields("used_memory", f.Memory+held, "maxmemory", f.MemoryLimit, "maxmemory_policy", "noeviction")},
@@ -109,3 +111,6 @@ func timeOfDay(c *conn, _ [][]byte) error {
 	})
 	return nil
 }
+
+// runID names this process, and so its monotonic clock.
+var runID = rand.Text()
