@@ -31,7 +31,11 @@ func (s *server) forwardPiece(ctx context.Context, p Piece) (none, error) {
 	if p.To == "" || p.To == s.listing().Peer || s.cached() != nil {
 		return s.loadPiece(ctx, p)
 	}
-	_, err := call[none](ctx, &s.calls, workTimeout, p.To, "restore-load", p)
+	timeout := restoreTimeout // many pieces share this node's link
+	if len(p.Chunks) == 0 {
+		timeout = workTimeout
+	}
+	_, err := call[none](ctx, &s.calls, timeout, p.To, "restore-load", p)
 	if err != nil {
 		err = fmt.Errorf("through %s: %w", s.cfg.Name, err)
 	}

@@ -38,6 +38,9 @@ func (ad *admitter) admitEmpty(ctx context.Context, app application) (admission,
 		return ad.refuseTwin(old), nil
 	} else if listed && old.Folder != n.Folder {
 		reports = ad.surveys.sharedSurvey(ctx)
+		if ad.addrOf(old) != n.Peer && placement.See(ad.cached(), reports).Unreachable(old.ID) {
+			return admission{Wait: fmt.Sprintf("a node named %s is still heard from; stop it, or choose another --name", n.Name)}, nil
+		}
 		if err := checkFolderUnneeded(ad.cached(), reports, old); err != nil {
 			return admission{Wait: err.Error()}, nil
 		}

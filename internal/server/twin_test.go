@@ -2,6 +2,7 @@ package server
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
@@ -25,4 +26,17 @@ func TestACopyIsRefusedWhileItsOriginalRunsAtAnUnlistedAddress(t *testing.T) {
 			t.Fatalf("a copy at %s is not refused", twin.Peer)
 		}
 	}
+}
+
+func TestAnEmptyNodeDoesNotReplaceOneThatIsStillHeard(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3)
+	door := r.behindDoor(2)
+	r.must(r.admin(0, "init", r.initRequest()))
+	r.awaitReady(0, 1, 2)
+	r.awaitVoters("n0 n1 n2", "n0 n1 n2")
+	door.Close()
+	m := ask[*cluster.Map](r, 0, "map", nil)
+	app := application{Node: cluster.Node{Name: "n2", Peer: r.cfgs[1].Peer}, Folder: "empty", Cluster: m.Cluster, Levels: cluster.OwnLevels()}
+	r.until(func() bool { return strings.Contains(ask[admission](r, 0, "join", app).Wait, "still heard from") })
 }

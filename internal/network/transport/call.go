@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -103,9 +104,17 @@ func (t *Transport) Vet(ctx context.Context) error {
 	return nil
 }
 
-// answer serves the calls that come on c, one after the other. c leaves the guest limiter once the first request has come.
+// answer serves the calls that come on c, one after the other. c leaves the guest limiter once
+// it has shown a certificate and a verb or, without TLS, once the first request has come.
 func (t *Transport) answer(c *conn, leave func()) error {
-	verb, body, err := c.readPair(maxRequest)
+	verb, err := readFrame(c, nil, maxText)
+	if err != nil {
+		return err
+	}
+	if c.preamble.TLS {
+		leave()
+	}
+	body, err := readFrame(whileMoving{c}, nil, maxRequest)
 	if err != nil {
 		return err
 	}
@@ -141,6 +150,28 @@ func (t *Transport) answerOne(ctx context.Context, c *conn, verb, body []byte) (
 	if err != nil {
 		failure, reply = []byte(err.Error()), nil
 	}
-	c.SetWriteDeadline(time.Now().Add(greetTimeout))
-	return writeFrames(c, failure[:min(len(failure), maxText)], reply)
+	return writeFrames(whileMoving{c}, failure[:min(len(failure), maxText)], reply)
+}
+
+// callStall is how long a request or a reply may stand still. On a full link, TCP can back off for many seconds.
+const callStall = 30 * time.Second
+
+// whileMoving lets a transfer take as long as its link needs. Only the caller knows how long is too long.
+type whileMoving struct{ c *conn }
+
+func (m whileMoving) Read(b []byte) (int, error) {
+	m.c.SetReadDeadline(time.Now().Add(callStall))
+	return m.c.Read(b)
+}
+
+func (m whileMoving) Write(b []byte) (sent int, err error) {
+	for piece := range slices.Chunk(b, 64<<10) {
+		m.c.SetWriteDeadline(time.Now().Add(callStall))
+		n, err := m.c.Write(piece)
+		sent += n
+		if err != nil {
+			return sent, err
+		}
+	}
+	return sent, nil
 }

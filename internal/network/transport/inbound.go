@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	greetTimeout = 5 * time.Second // for the handshake, and a call's request
+	greetTimeout = 5 * time.Second // for the handshake, and a call's verb
 	maxGuests    = 512             // or less, under a low limit on open files
 	readBuffer   = 32 << 10
 	roundBytes   = 2 << 20 // of one lane's frames
