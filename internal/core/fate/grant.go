@@ -12,7 +12,19 @@ type granter struct {
 
 	outstanding int // the cost of the unanswered proposals
 	senders     int // the streams that have any
+
+	// An origin can only go by a write's size. These are what was lately served, by that and by the work that it took.
+	bySize, byWork flow.Credit
 }
+
+// grant returns the origins' grant. Its allowance is for work, so it shrinks while writes take more than their size suggests.
+func (g *granter) grant() flow.Grant {
+	now, grant, recent := g.w.Now.Running, g.governor.Grant(), recentWork()
+	grant.Allowance = max(grant.Allowance*g.bySize.Limit(now, recent)/g.byWork.Limit(now, recent), 1)
+	return grant
+}
+
+func recentWork() flow.Grant { return flow.Grant{Allowance: 1, Span: flow.Initial().Span} }
 
 func (g *granter) take(s *stream, cost int) {
 	if s.open == 0 {
@@ -29,6 +41,8 @@ func (g *granter) serve(b *Batch) {
 	for i := range b.claims {
 		cost += b.claims[i].cost
 	}
+	g.bySize.Served(g.w.Now.Running, 0, cost, recentWork())
+	g.byWork.Served(g.w.Now.Running, 0, max(cost, flow.StepsCost(b.Steps)), recentWork())
 	served.Add(cost, g.w.Since(b.taken), true)
 	g.governor.SetElectionTimeout(g.w.ElectionTimeout)
 	g.governor.Observe(g.w.Now.Running, served, g.outstanding, g.senders)

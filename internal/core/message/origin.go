@@ -126,6 +126,10 @@ type Forward struct {
 	Proposals []Proposal // in order of serial
 
 	Urgent bool // it is small, and goes in the control lane
+
+	// The stream's proposals up to serial Due may wait at the leader for DueIn at most. These are of [cluster.DueLevel].
+	Due   uint64
+	DueIn time.Duration
 }
 
 // A Proposal is one write in a Forward.
@@ -156,6 +160,10 @@ func (f *Forward) fields(c *codec) {
 		c.require(!c.decoding || p.Write.Valid())
 	})
 	flag(c, &f.Urgent)
+	if f.Due != 0 || c.decoding && len(c.buf) > 0 {
+		number(c, &f.Due)
+		number(c, &f.DueIn)
+	}
 }
 
 // A Receipt says that the stream's proposals up to Serial are in the leader's

@@ -3,6 +3,7 @@ package origin
 import (
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/flow"
 	"github.com/tallyhoe/verdict/internal/model/request"
@@ -11,7 +12,8 @@ import (
 // The writes that an origin held at an election, its backlog, are owed their verdicts within two election timeouts.
 // One without FAILFAST may have other attempts anywhere, so only the log can call it not applied. The origin
 // forwards them for as long as it can. For the rest it forwards cancellations, which are small and need no credit.
-// It does the same when a busy leader says that the backlog's IDs may expire.
+// The leader deals with those that it has, and has not begun in time.
+// The origin also cancels when a busy leader says that the backlog's IDs may expire.
 // See journal/104-a-backlog-in-time.md.
 
 const (
@@ -73,6 +75,15 @@ func (ws *writes) backlogIsDue() bool {
 	allCancelled := since + ws.credit.round + since*unsent*cancelCost/time.Duration(ws.credit.served)
 	mayCommit := allSent < 2*timeout && since < 3*timeout/2
 	return !mayCommit && allCancelled >= 3*timeout/2
+}
+
+// noteIfCaught has the forward that p has just joined say when its verdict is due, if it is of the backlog.
+// That leaves three quarters of a timeout, for the entries that are under way and then for its own.
+func (ws *writes) noteIfCaught(p *proposal) {
+	if p.req.Came < ws.view.elected && ws.w.Level >= cluster.DueLevel {
+		timeout := max(ws.w.ElectionTimeout, leastBacklogTimeout)
+		ws.forward.Due, ws.forward.DueIn = ws.next, max(5*timeout/4-ws.w.Since(ws.view.elected), 0)
+	}
 }
 
 // inBacklog reports whether req came before the election, or before a later cutoff.

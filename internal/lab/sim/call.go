@@ -80,6 +80,7 @@ func (c *call) on(conn *conn) *call {
 // send sends c to n. If then is not nil, it gets the reply.
 func (s *sim) send(n *node, c *call, then func(*call)) *call {
 	s.address(n, c, then)
+	c.Overtakes = c.form == history.Cancel && c.conn == nil
 	delay := s.clientLatency()
 	if c.conn != nil {
 		c.conn.clear = max(c.conn.clear, s.now+delay)

@@ -23,6 +23,9 @@ func ReadCost(bytes int) int { return 1 + bytes/128 }
 // WriteCost returns the work in so many writes, which take so many bytes together.
 func WriteCost(writes, bytes int) int { return 4*writes + bytes/128 }
 
+// StepsCost returns the work in so many steps of a script.
+func StepsCost(steps int) int { return steps / 64 }
+
 // A Grant is what a receiver lets a sender have outstanding.
 type Grant struct {
 	Allowance int           // cost that need not be earned; at least 1

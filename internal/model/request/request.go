@@ -43,6 +43,8 @@ type Request struct {
 	Parts    []*Request    // Write, if it is a sequence
 	Lease    lease.Lease   // Write, if its client has given it no ID
 
+	Overtakes bool // Write: it is a cancellation that has no order to keep
+
 	Waited time.Duration // behind requests of its source that were not served; only a proxy heeds it
 	Came   time.Duration // Write, Fate: the node notes here when it got the request, by its running time
 

@@ -1,0 +1,31 @@
+# history-9: verdicts waited behind scripts
+
+**Found by** a model that checked recorded histories against the promises. A model that reviewed the design found [a worse case](design-1-a-new-leaders-queue-had-no-deadline.md).
+
+**How it showed.** 200 buyers ran the guide's `best.lua`, 50 sent `SET NX`, and the leader died. Four fifths of both had their verdicts late, the last after 1.5 s.
+
+**The cause.** A leader rests after each long script, and proposes in order. Credit counted bytes, so all the scripts were forwarded at once, and an origin could cancel only what it had not forwarded.
+Its cancellations then waited in the same queue.
+
+**The fix** has three parts. The first two need level 10, since a forward has two more fields.
+
+1. **A forward says which proposals were caught by the election, and when they are due:** 1.25 election timeouts after the origin heard of it. If the leader has a queue then, it moves them to the front (`fate/hurry.go`).
+   Those that the meter cannot bound below the copying of 1 MiB go as cancellations. They are always the first of their stream, so no connection's order changes.
+2. **A `CANCEL` that has no order to keep is due at once.** A copy goes in a stream of its own (`origin/overtake.go`). So a client can take back a write wherever that waits.
+3. **The leader's allowance shrinks by the ratio of metered work to size,** over what it has lately served. The earned part of a credit needed no change, since it already goes by time.
+   Scripts then wait at their own origin, and other origins' writes pass them.
+
+**What else was considered.**
+
+| Option | Result |
+|---|---|
+| The leader cancels all that it took early in its term, and has not proposed after one timeout | The review's sketch. It gave 0.21 s, but cancels writes that no election caught, and so fails TestAScriptThatProvesLongDuringARestRunsOnceAfterIt. It also cancels holds that could commit. |
+| The origin sends a second, overtaking cancellation for each caught write without a receipt | Argued only. That doubles the messages of a large backlog just when there is no time. |
+| Only the credit (part 3) | Run, by mistake: 1.49 s here, and 1.73 s for design-1. A new leader has served nothing, so its first credit is by size. |
+| The leader cancels any script that has waited for a fixed time | Argued only. Without a fault, a pipeline of scripts at a node would lose its tail. |
+
+**Result.** The last verdict came 259 to 267 ms after the election in four failovers, against 1,429 to 1,488 ms on d0d74786, on the same five cores.
+
+**The cost.** Of those 250 writes, 56 to 71 now commit, where about 170 did, late. A caught command that has no compact form, or has over 32 KiB, is cancelled if it is still queued when it is due, even if it would have been quick.
+
+**Tests.** TestCaughtWritesDoNotWaitBehindScripts, TestACancellationWithoutAnOrderOvertakesScripts and TestScriptsUseCreditByTheirWork, one for each part. In the simulator's random runs at level 10, cancellations without a connection overtake too.
