@@ -222,8 +222,12 @@ func TestAControllersQuestionsShowThatItRuns(t *testing.T) {
 	r.awaitMember(3)
 	r.until(func() bool {
 		x := ask[report](r, 3, "report", reportRequest{})
-		m := ask[*cluster.Map](r, 3, "map", nil)
-		return slices.ContainsFunc(x.Callers, func(c placement.Caller) bool { return c.Node == m.Placement.Leader }) ||
-			slices.ContainsFunc(x.Neighbours, func(link health.Report) bool { return link.Node == m.Placement.Leader && link.Trips > 0 })
+		var reports []placement.Report // an election makes no new map, so these must say who leads
+		for i := range 3 {
+			reports = append(reports, ask[report](r, i, "report", reportRequest{}).Report)
+		}
+		controller := placement.See(ask[*cluster.Map](r, 3, "map", nil), reports).Group(cluster.PlacementGroup).Leader
+		return slices.ContainsFunc(x.Callers, func(c placement.Caller) bool { return c.Node == controller }) ||
+			slices.ContainsFunc(x.Neighbours, func(link health.Report) bool { return link.Node == controller && link.Trips > 0 })
 	})
 }
