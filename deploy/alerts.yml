@@ -59,6 +59,13 @@ groups:
           summary: "The disk of {{ $labels.instance }} is in trouble ({{ $labels.kind }}), and the node has given up leading. Its log says more."
           runbook: docs/monitoring.md#verdictdisktrouble
 
+      - alert: VerdictReplicaStopped
+        expr: verdict_replicas_stopped > 0
+        labels: {severity: page}
+        annotations:
+          summary: "A replica on {{ $labels.instance }} has stopped because its log does not fit. Keep that node's folder."
+          runbook: docs/monitoring.md#verdictreplicastopped
+
       - alert: VerdictOutOfRoom
         expr: max_over_time(verdict_short_of_room[1m]) == 1
         labels: {severity: page}

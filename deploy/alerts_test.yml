@@ -177,6 +177,16 @@ tests:
         eval_time: 6m
         exp_samples: [{labels: '{instance="n1"}', value: 1}]
 
+  - name: a stopped replica pages at once
+    interval: 1m
+    input_series:
+      - {series: 'verdict_replicas_stopped{instance="n1"}', values: 0x4 1x9}
+      - {series: 'verdict_replicas_stopped{instance="n2"}', values: 0x14}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="VerdictReplicaStopped",alertstate="firing"})
+        eval_time: 6m
+        exp_samples: [{labels: '{instance="n1"}', value: 1}]
+
   - name: a certificate is a ticket a month ahead, and none without TLS
     interval: 1m
     input_series:

@@ -20,7 +20,7 @@ func init() {
 		Use:   "status",
 		Short: "Show the nodes and the groups",
 		Long: "Show the nodes and the groups, as the nodes describe them now. This needs no majority.\n" +
-			"If any group has no leader, say why and what to do, and exit with 1.",
+			"If any group has no leader, or a replica has stopped, say why and what to do, and exit with 1.",
 		Args: cobra.NoArgs,
 	}
 	r := newRemote(cmd)
@@ -34,7 +34,7 @@ func init() {
 		} else {
 			printStatus(cmd.OutOrStdout(), status)
 		}
-		if len(status.Outages) > 0 || status.Salvaged {
+		if len(status.Outages) > 0 || status.Salvaged || slices.ContainsFunc(status.Nodes, hasStoppedReplica) {
 			return exitCode(1)
 		}
 		return nil
@@ -107,6 +107,7 @@ func printStatus(w io.Writer, s server.Status) {
 	printUnnamed(w, s)
 	printUnmarked(w, s.Nodes)
 	printMajorities(w, s.Majorities)
+	printStopped(w, s.Nodes)
 	for _, o := range s.Outages {
 		fmt.Fprintf(w, "\nNo leader in %s.\n  Why: %s.\n  What to do: %s\n", o.Label, o.Why, o.Advice)
 	}

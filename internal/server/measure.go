@@ -41,6 +41,7 @@ func (s *server) Measure() admin.Measures {
 	if s.isMember() {
 		m.Level = s.cached().CurrentLevel()
 		m.Sum, m.Marks, m.Replicas, m.Trouble = s.node.Measure(), s.node.Marks(), s.node.Replicas(), s.node.Trouble()
+		m.Stopped = len(s.node.Stopped())
 		m.Room, m.BackedUp = s.node.Room(), s.cached().BackedUp
 	}
 	return m

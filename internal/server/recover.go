@@ -132,6 +132,11 @@ func whyNotRecover(m *cluster.Map, v placement.View, o placement.Outage) error {
 	case v.Group(cluster.PlacementGroup).Leader == 0:
 		return fmt.Errorf("%w; run this again once it has one", ErrNeedsPlacement)
 	}
+	for _, n := range m.Nodes {
+		if report, _ := v.Report(n.ID); report.Stopped[o.Group] != "" {
+			return fmt.Errorf("the replica on %s has stopped, so it cannot retire; stop that node, keep its folder, and name it as gone", n.Name)
+		}
+	}
 	for _, node := range o.Holders {
 		const remedy = "so it cannot retire its replica; mend the disk and restart it, or stop it and name it as gone"
 		switch report, _ := v.Report(node); {

@@ -71,7 +71,7 @@ func (rp *reporter) report(_ context.Context, req reportRequest) (report, error)
 	r.Unnamed = !rp.cached().AnswersTo(rp.cfg.Cluster)
 	r.Room, r.Release = rp.node.Room(), rp.release()
 	r.Unmarked = !rp.store.KeepsMark()
-	r.SetAside = rp.store.SetAside()
+	r.SetAside, r.Stopped = rp.store.SetAside(), rp.node.Stopped()
 	for _, own := range rp.node.Replicas() {
 		r.Replicas = append(r.Replicas, rp.summarise(own))
 	}

@@ -43,6 +43,8 @@ type NodeStatus struct {
 	Replicas int    `json:"replicas"`
 	Leaders  int    `json:"leaders"`
 
+	Stopped map[cluster.GroupID]string `json:"stopped_replicas,omitempty"` // why, by group
+
 	Room room.Report `json:"room,omitzero"`
 
 	Release cluster.Release `json:"release,omitzero"` // if it is up
@@ -120,8 +122,8 @@ func statusOf(m *cluster.Map, found findings) Status {
 		node := NodeStatus{
 			Node: n, Up: up, Trouble: report.Trouble, Replicas: replicas[n.ID], Leaders: leaders[n.ID], Room: report.Room,
 			Suspected: v.Suspected(n.ID), Avoided: v.Avoided(n.ID), Unreachable: v.Unreachable(n.ID), Unnamed: report.Unnamed,
-			Unmarked: report.Unmarked,
-			WeakFor:  v.WeakFor(n.ID),
+			Unmarked: report.Unmarked, Stopped: report.Stopped,
+			WeakFor: v.WeakFor(n.ID),
 		}
 		if up {
 			node.Release = cluster.Release{Name: report.Release.Name, Levels: report.Release.Explicit()}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/core/disk"
 	"github.com/tallyhoe/verdict/internal/core/kv"
+	"github.com/tallyhoe/verdict/internal/core/machine"
 	"github.com/tallyhoe/verdict/internal/core/message"
 	"github.com/tallyhoe/verdict/internal/core/replica"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
@@ -23,6 +24,7 @@ type halted struct {
 	retiring      *replica.Replica // is of an earlier generation, and stays until its state is safe in a file
 	bootstrapping bool             // one is being written to disk
 	waiting       *replica.Replica // has been bootstrapped, and runs once its generation is published
+	stopped       machine.Misfit   // it has been closed, and only its files are left
 }
 
 // held returns the node's replica, whether or not that runs, or nil.
@@ -53,8 +55,8 @@ func (g *group) learn(generation cluster.Generation) {
 	if generation <= g.generation {
 		return
 	}
-	if g.frozen {
-		g.generation = generation // a salvage keeps the replica as it is
+	if g.frozen || g.halted.stopped != "" {
+		g.generation = generation // the replica is kept as it is
 		return
 	}
 	r := g.held()
@@ -159,6 +161,8 @@ func (h *Host) CheckVacant(id cluster.GroupID, generation cluster.Generation) er
 		return errors.New("another recovery of the group has taken over")
 	case g.frozen:
 		return errors.New("a salvage has begun")
+	case g.halted.stopped != "":
+		return errors.New("its replica has stopped")
 	case h.w.Replaced:
 		return errors.New("the node has been replaced")
 	case g.held() != nil || g.halted.bootstrapping || g.latest > cluster.ReplicaID(generation):

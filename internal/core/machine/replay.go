@@ -24,7 +24,8 @@ type Replay struct {
 	machine Machine
 	base    message.EntryID // of the entry before kept
 	kept    []*raftpb.Entry
-	room    int // bytes that kept may still grow by
+	room    int    // bytes that kept may still grow by
+	misfit  Misfit // no entry is applied after it
 }
 
 // NewReplay starts at a snapshot. It keeps about tail bytes of entries at most.
@@ -36,6 +37,14 @@ func NewReplay(meta disk.SnapshotMeta, state *kv.State, tail int) *Replay {
 
 // Apply executes the next entry, which must be committed, and frees what has expired. Every member's log reaches settled.
 func (r *Replay) Apply(e *raftpb.Entry, settled uint64) {
+	if r.misfit != "" {
+		return
+	}
+	defer func() {
+		if cause := recover(); cause != nil {
+			r.misfit = misfitOf(cause)
+		}
+	}()
 	stamped := r.machine.Apply(e).Bytes > 0
 	for r.machine.KV.Tidy() {
 	}
@@ -52,5 +61,5 @@ func (r *Replay) Apply(e *raftpb.Entry, settled uint64) {
 // Result returns how far the state has come, and the entries that were kept.
 func (r *Replay) Result() (*disk.Replayed, []*raftpb.Entry) {
 	m := &r.machine
-	return &disk.Replayed{Term: m.Applied.Term, Index: m.Applied.Index, Members: m.Members, BaseTerm: r.base.Term, BaseIndex: r.base.Index}, r.kept
+	return &disk.Replayed{Term: m.Applied.Term, Index: m.Applied.Index, Members: m.Members, BaseTerm: r.base.Term, BaseIndex: r.base.Index, Misfit: string(r.misfit)}, r.kept
 }

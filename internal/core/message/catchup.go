@@ -49,6 +49,8 @@ type Fetch struct {
 	BaseIndex, BaseVersion uint64
 
 	Urgent bool
+
+	Follows Fingerprinted // the entry at After, from level 10
 }
 
 func (*Fetch) kind() kind { return kindFetch }
@@ -62,6 +64,9 @@ func (f *Fetch) fields(c *codec) {
 	number(c, &f.BaseIndex)
 	number(c, &f.BaseVersion)
 	flag(c, &f.Urgent)
+	if f.Follows != (Fingerprinted{}) || c.decoding && len(c.buf) > 0 {
+		f.Follows.fields(c)
+	}
 }
 
 // A Form is what the chunks of a transfer hold.

@@ -111,6 +111,7 @@ const (
 	kindIntroduction
 	kindFeedRequest
 	kindFeedReply
+	kindDiffers
 	kinds
 )
 
@@ -163,6 +164,7 @@ var table = [kinds]struct {
 	kindMembersReply:    {Control, func() Body { return new(MembersReply) }},
 	kindFeedRequest:     {Control, func() Body { return new(FeedRequest) }},
 	kindFeedReply:       {Bulk, func() Body { return new(FeedReply) }},
+	kindDiffers:         {Control, func() Body { return new(Differs) }},
 	kindPing:            {Control, func() Body { return new(Ping) }},
 	kindPong:            {Control, func() Body { return new(Pong) }},
 }

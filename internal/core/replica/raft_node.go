@@ -120,5 +120,5 @@ func (l raftLogger) Fatal(v ...any)            { l.Panic(v...) }
 func (l raftLogger) Fatalf(f string, v ...any) { l.Panicf(f, v...) }
 func (l raftLogger) Panicf(f string, v ...any) { l.Panic(fmt.Sprintf(f, v...)) }
 func (l raftLogger) Panic(v ...any) {
-	panic(fmt.Sprintf("group %d: %s", l.group, fmt.Sprint(v...)))
+	panic(machine.Misfit("Raft cannot go on: " + fmt.Sprint(v...)))
 }

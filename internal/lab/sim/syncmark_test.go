@@ -293,3 +293,25 @@ func TestVerdictsDoNotWaitForALostVoterAfterARestartOfProcesses(t *testing.T) {
 	t.Run("it had a write under way", func(t *testing.T) { tellWithMarks(t, 5, (*stage).loseAVoterWithAWriteUnderWay) })
 	t.Run("the first barrier is slow", func(t *testing.T) { tellWithMarks(t, 5, (*stage).loseAVoterAtASlowBarrier) })
 }
+
+// The survivor is far away, so its news comes later than an election would take.
+func TestOldMembersWithProofsWaitForTheNewsOfARecovery(t *testing.T) {
+	tellWithMarks(t, 5, func(s *stage) {
+		s.pass(timeout)
+		old := []*node{s.leader, s.b, s.c, s.d}
+		for _, n := range append(old, s.outsider) {
+			n.crash(true)
+		}
+		s.recover(s.group, s.a)
+		s.pass(5 * timeout)
+
+		elections, mend := len(s.group.elections), s.isolate(s.a)
+		s.start(old...)
+		s.pass(2 * timeout)
+		mend()
+		s.within(grace, "each old replica is kept as a file", func() bool {
+			return !slices.ContainsFunc(old, func(n *node) bool { return len(n.image[0].retired) != 1 })
+		})
+		s.must(len(s.group.elections) == elections, "no old member has led")
+	})
+}

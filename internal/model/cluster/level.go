@@ -31,7 +31,9 @@ const (
 	RetypeLevel Level = 10 // a TXN may delete a pool, and then use its key for a string
 	LuaLevel    Level = 10 // scripts are closer to Redis's, and their random numbers depend on their IDs
 
-	OwnFenceLevel Level = 10 // fences that end the proofs of one replica alone
+	OwnFenceLevel    Level = 10 // fences that end the proofs of one replica alone
+	PairLevel        Level = 10 // [Pair]
+	FingerprintLevel Level = 10 // replicas compare their histories
 
 	RisingLevel  Level = 10 // a group's state keeps its level, as its format, and no later entry has a lower one
 	RefusalLevel Level = 10 // a refusal for lack of room voids a client's ID, whatever command follows

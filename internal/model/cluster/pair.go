@@ -98,6 +98,3 @@ func (m *Members) SetRole(x *Member, role Role) {
 		m.Pair.Second, m.Pair.Leaves = x.Replica, role == leavesSecond
 	}
 }
-
-// PairLevel is the level that brought pairs.
-const PairLevel Level = 10

@@ -34,6 +34,7 @@ type Measures struct {
 	Store   store.Stats
 	Syncs   tally.Histogram
 	Trouble error // with the disk
+	Stopped int   // replicas
 
 	ElectionTimeout float64 // seconds
 	MemoryLimit     int64   // 0 if there is none
@@ -147,6 +148,7 @@ func (s sheet) disk(m *Measures) {
 	for kind, err := range map[string]error{"failed": store.ErrFailed, "full": store.ErrFull, "stalled": store.ErrStalled} {
 		s.gauge("disk_trouble", "Whether the disk cannot be relied on. Such a node leads nothing.", bit(errors.Is(m.Trouble, err)), "kind", kind)
 	}
+	s.gauge("replicas_stopped", "Replicas that have stopped because their logs do not fit.", float64(m.Stopped))
 	s.histogram("fsync_duration_seconds", "Time to write and sync one batch of the log.", m.Syncs)
 	s.gauge("disk_free_bytes", "Room left on the fullest volume of the data folder.", float64(m.Store.Free))
 	const size, written = "Data on disk that is still needed.", "Data written to disk."
