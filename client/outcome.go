@@ -38,13 +38,17 @@ type Outcome struct {
 
 	body    string // of the reply
 	zeroWon bool   // kept apart, so that equal numbers are equal Results
+	lost    bool   // though the Result is neither null nor 0
 }
 
 // Won reports whether the write is committed and its conditions held: the seat
 // was held, confirmed or released. A hold on a taken seat is Committed, but lost.
 // A transaction that another client sent with MULTI has won if it was executed.
 // An Incr wins whatever its sum, and a Del if it removed a key.
-func (o Outcome) Won() bool { return o.Status == Committed && (o.zeroWon || o.Result.Won()) }
+//
+// For SET with GET, GETSET and INCREX it needs the command and its reply. So it is false if the Result is
+// [KindMissing], and means nothing after [Client.Cancel] or [Client.Fate]: send the write again [WithID].
+func (o Outcome) Won() bool { return o.Status == Committed && !o.lost && (o.zeroWon || o.Result.Won()) }
 
 // Reply returns a committed write's whole reply, such as the value that a GETDEL has removed.
 func (o Outcome) Reply() Value { return Value{Head: o.Result, Body: []byte(o.body)} }

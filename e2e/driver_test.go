@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bufio"
+	"bytes"
 	"errors"
 	"fmt"
 	"maps"
@@ -22,6 +23,7 @@ import (
 //	extend ID token ms seat    reserve ID pool token n ms limit    cancel ID key   finish
 //	confirm ID token sold seat claim | unreserve ID pool token     id              follow prefix
 //	release ID token seat      refund ID pool n                    pool pool       map
+//	write ID command key word…
 //	fail key code, which gives the error of a script that fails with that code
 //
 // An outcome is "won N", "lost", "failed", "not-applied REASON" or "unknown ID". A wrong call is "refused".
@@ -121,6 +123,8 @@ func (d *goDriver) write(w []string) client.Outcome {
 		return d.c.Unreserve(ctx, w[2], w[3], with...)
 	case "refund":
 		return d.c.Refund(ctx, w[2], number(3), with...)
+	case "write":
+		return d.c.Do(ctx, new(client.Command).Raw(w[2], []byte(w[3]), bytes.Fields([]byte(strings.Join(w[4:], " ")))...), with...)
 	case "incr":
 		return d.c.Incr(ctx, w[2], 1, with...)
 	default:

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallyhoe/verdict/client"
 	"github.com/tallyhoe/verdict/internal/lab/local"
+	"github.com/tallyhoe/verdict/internal/lab/mark"
 )
 
 // Gateways in different languages share IDs and carts, so each must understand what another has left.
@@ -20,6 +21,7 @@ func TestClientsOfAllLanguagesWorkTogether(t *testing.T) {
 	t.Run("a cart whose keys are not text", s.binaryCarts)
 	t.Run("a cart of which one show was deleted", s.deletedShow)
 	t.Run("errors that a script words", s.scriptErrors)
+	t.Run("writes whose loss is not null or 0", s.unusualLosses)
 }
 
 func (s conformance) resumedIDs(t *testing.T) {
@@ -92,5 +94,40 @@ func (s conformance) scriptErrors(t *testing.T) {
 			}
 		}
 		expectStory(t, name, d, "fail {@} SOLDOUT -> SOLDOUT to row B")
+	}
+}
+
+func (s conformance) unusualLosses(t *testing.T) {
+	for name, d := range s.drivers {
+		expectStory(t, name, func(line string) string { return strings.Fields(d("write - " + line))[0] }, `
+			SET @ ann XX GET                 -> lost
+			SET @ ann NX PX 600000 GET       -> won
+			set @ bob get nx                 -> lost
+			SET @ get NX                     -> lost
+			SET @ bob IFEQ get               -> lost
+			SET @ bob IFEQ bob GET           -> lost
+			SET @ nx IFEQ ann GET            -> won
+			SET @ bob GET IFNE nx            -> lost
+			SET @ bob GET IFEQ nx            -> won
+			SET @ cy XX GET                  -> won
+			SET @1 ann GET                   -> won
+			SET @2 ann IFNE null GET         -> won
+			GETSET @3 1                      -> won
+			INCREX @3 BYINT -1 LBOUND 0      -> won
+			INCREX @3 BYINT -1 LBOUND 0      -> lost
+			INCREX @3 BYFLOAT -0.5 LBOUND 0  -> lost
+			INCREX @3 BYFLOAT 0.5            -> won
+			INCREX @ BYINT 1                 -> failed`)
+	}
+}
+
+func TestCancelTellsWhetherASetWithGetHasWon(t *testing.T) {
+	t.Parallel()
+	open := mark.OpenBug(t, "packages-3", "Cancel calls the loser the winner")
+	c := dialClient(t, startCluster(t, local.Config{Nodes: 1, Groups: 1}), client.Options{})
+	same(t, c.Hold(bounded(t), "seat", "ann", 0).Won(), true)
+	bob := c.Do(bounded(t), new(client.Command).Raw("SET", []byte("seat"), []byte("bob"), []byte("NX"), []byte("GET")))
+	if c.Cancel(bounded(t), "seat", bob.ID).Won() {
+		open.Errorf("Cancel calls the loser the winner")
 	}
 }

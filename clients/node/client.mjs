@@ -2,12 +2,14 @@
 import { randomUUID } from "node:crypto";
 import { readFileSync } from "node:fs";
 import { Connections, Refused, Trimmed, Unavailable, slotOfKey } from "./connection.mjs";
+import { decode } from "./text.mjs";
 
 export { Refused, Trimmed, Unavailable };
 
 /**
  * The write is durable, and `result` is its reply. If that is an error, it is in `error`, and nothing changed.
- * `won` says that the result is neither null nor 0, so a write's conditions held. For a counter, use `result`.
+ * `won` says that a write's conditions held. For most writes, and after `cancel`, that means a result other than null or 0.
+ * For a counter, use `result`.
  * @typedef {{status: "committed", id: string, won: boolean, result: unknown, error: string | null, position: Position}} Committed
  */
 /**
@@ -82,7 +84,7 @@ export class Verdict {
       if (verdict[0] === "not-applied") return { status: "not-applied", id, won: false, reason: verdict[1] };
       const [, group, term, index, offset, reply] = verdict;
       const [result, error] = reply instanceof Error ? [null, reply.message] : [reply, null];
-      return { status: "committed", id, won: result !== null && result !== 0, result, error, position: { group, term, index, offset } };
+      return { status: "committed", id, won: error === null && won(args.slice(1), result), result, error, position: { group, term, index, offset } };
     } catch (e) {
       if (e instanceof Unavailable) return { status: "unknown", id, won: null, reason: e.message };
       throw e;
@@ -301,4 +303,22 @@ export class Verdict {
 /** @param {string[]} seats @param {string} token @param {string} verb @param {(string | number)[]} args */
 function ifHeld(seats, token, verb, ...args) {
   return ["TXN", ...seats.flatMap((seat) => ["IF", seat, "EQ", token]), "THEN", ...seats.flatMap((seat) => [verb, seat, ...args])];
+}
+
+/**
+ * Tells whether a write's condition held. Most say null or 0 if it did not, but a few give the old value.
+ * @param {(string | number)[]} write @param {any} result @returns {boolean}
+ */
+function won(write, result) {
+  const name = String(write[0]).toUpperCase();
+  if (name === "SINCE") return won(write.slice(2), result);
+  if (name === "INCREX") return String(result[1]) !== "0";
+  let held = true, givesOld = name === "GETSET";
+  for (let i = 3; name === "SET" && i < write.length; i++) {
+    const option = String(write[i]).toUpperCase();
+    if (option === "GET") givesOld = true;
+    else if (option === "NX" || option === "XX") held = (result === null) === (option === "NX");
+    else if (option === "IFEQ" || option === "IFNE") held = (result === String(decode(write[++i]))) === (option === "IFEQ");
+  }
+  return givesOld ? held : result !== null && result !== 0;
 }

@@ -3,6 +3,7 @@ import java.net.URI;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -13,13 +14,8 @@ import java.util.function.Consumer;
 final class Verdict {
     sealed interface Outcome {}
 
-    /** The write is durable. If its result is an ErrorReply, it changed nothing. */
-    record Committed(String id, Object result) implements Outcome {
-        /** Whether a write's conditions held. For a counter, use the result. */
-        boolean won() {
-            return result != null && !result.equals(0L) && !(result instanceof Connection.ErrorReply);
-        }
-    }
+    /** The write is durable. If its result is an ErrorReply, it changed nothing. won says that its conditions held; for a counter, use the result. */
+    record Committed(String id, Object result, boolean won) implements Outcome {}
 
     /** No attempt so far has taken effect, or ever will. */
     record NotApplied(String id, String reason) implements Outcome {}
@@ -157,7 +153,8 @@ final class Verdict {
     private Outcome settle(String id, List<?> command) {
         try {
             var verdict = (List<?>) ask(command);
-            return verdict.get(0).equals("committed") ? new Committed(id, verdict.get(5)) : new NotApplied(id, (String) verdict.get(1));
+            if (!verdict.get(0).equals("committed")) return new NotApplied(id, (String) verdict.get(1));
+            return new Committed(id, verdict.get(5), won(command.subList(2, command.size()), verdict.get(5)));
         } catch (Unavailable e) {
             return new Unknown(id, e.getMessage());
         }
@@ -187,6 +184,25 @@ final class Verdict {
             for (List<?> row : rows(page.get(2))) values.put((String) row.get(0), (String) row.get(1));
         } while (!position.equals("0"));
         return cursor;
+    }
+
+    /** Most writes say null or 0 if their condition did not hold, but a few give the old value. */
+    private static boolean won(List<?> write, Object result) {
+        if (result instanceof Connection.ErrorReply) return false;
+        var words = write.stream().map(word -> word.toString().toUpperCase(Locale.ROOT)).toList();
+        if (words.get(0).equals("SINCE")) return won(write.subList(2, write.size()), result);
+        if (words.get(0).equals("INCREX")) return !((List<?>) result).get(1).toString().equals("0");
+        boolean held = true, givesOld = words.get(0).equals("GETSET");
+        for (int i = 3; words.get(0).equals("SET") && i < words.size(); i++) {
+            switch (words.get(i)) {
+                case "GET" -> givesOld = true;
+                case "NX" -> held = result == null;
+                case "XX" -> held = result != null;
+                case "IFEQ" -> held = write.get(++i).toString().equals(result);
+                case "IFNE" -> held = !write.get(++i).toString().equals(result);
+            }
+        }
+        return givesOld ? held : result != null && !result.equals(0L);
     }
 
     private static boolean settles(List<?> verdict) {

@@ -28,4 +28,6 @@ It uses plain writes, so it can run in the 61 s in which the lost groups refuse 
 If its record is lost too, the command can only name it. A gateway that repeats a call before the repair has ended may be told `sold` while a part is still missing.
 
 **Tests.** TestARestoreLeavesEachCartWholeOrAbsent has a cart for each of the 192 ways to cut the histories of a record and three parts, one a pool. Without the repair, 141 ended wrong.
-It also has seats and units that another buyer holds, and deleted shows. TestALossyRecoveryLeavesEachCartWholeOrAbsent has the same 192. A salvage ends in `restore`, and was not run apart.
+It also has seats and units that another buyer holds, and deleted shows. TestALossyRecoveryLeavesEachCartWholeOrAbsent has the same 192.
+On real processes, three copies of `onsale.py` ran during a backup, and during a salvage, once each. All 1,336 and 1,211 sold carts were then whole, and every pool exact.
+The repair changed 73 carts after the backup, and none after the salvage, or when run beside the healthy sale.

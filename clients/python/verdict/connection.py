@@ -4,6 +4,7 @@ import os
 import random
 import time
 from contextlib import suppress
+from itertools import islice
 from typing import Any
 
 import redis
@@ -110,7 +111,26 @@ class Connections:
         position, result = Position(*verdict[1:5]), verdict[5]
         if isinstance(result, Exception):
             return Committed(id, position, None, str(result), False)
-        return Committed(id, position, result, None, result not in (None, 0))
+        return Committed(id, position, result, None, _won(command[2:], result))
+
+
+def _won(write: tuple[Word, ...], result: Any) -> bool:
+    """Tells whether a write's condition held. Most say null or 0 if it did not, but a few give the old value."""
+    words = (word.decode(errors="surrogateescape") if isinstance(word, bytes) else str(word) for word in write)
+    name = next(words).upper()
+    if name == "SINCE":
+        return _won(write[2:], result)
+    if name == "INCREX":
+        return result[1] not in (0, "0")
+    held, gives_old = True, name == "GETSET"
+    for option in map(str.upper, islice(words, 2, None)) if name == "SET" else ():
+        if option == "GET":
+            gives_old = True
+        elif option in ("NX", "XX"):
+            held = (result is None) == (option == "NX")
+        elif option in ("IFEQ", "IFNE"):
+            held = (result == next(words)) == (option == "IFEQ")
+    return held if gives_old else result not in (None, 0)
 
 
 def _settles(verdict: list[Any]) -> bool:

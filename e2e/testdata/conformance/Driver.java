@@ -37,6 +37,7 @@ final class Driver {
             case "limit": return v.write(id, List.of("POOLLIMIT", w[2], w[3]));
             case "reserve": return v.reserve(id, w[2], w[3], Long.parseLong(w[4]), Long.parseLong(w[5]), Long.parseLong(w[6]));
             case "claim", "unreserve", "refund": return v.write(id, List.of(w[0], w[2], w[3]));
+            case "write": return v.write(id, List.of(w).subList(2, w.length));
             case "incr": return v.write(id, List.of("INCRBY", w[2], 1));
             case "cancel": return v.cancel(w[2], id);
             case "pool": return "%s %s %s".formatted(((List<?>) v.ask(List.of("POOL", w[1]))).toArray());
@@ -67,7 +68,7 @@ final class Driver {
 
     private static Object describe(Object answer) {
         if (answer instanceof Verdict.Committed o) {
-            return o.result() instanceof Connection.ErrorReply ? "failed" : o.won() ? "won " + (o.result().equals("OK") ? 1 : o.result()) : "lost";
+            return o.result() instanceof Connection.ErrorReply ? "failed" : o.won() ? "won " + ("OK".equals(o.result()) ? 1 : o.result()) : "lost";
         }
         if (answer instanceof Verdict.NotApplied o) return "not-applied " + o.reason();
         return answer instanceof Verdict.Unknown o ? "unknown " + o.id() : answer;

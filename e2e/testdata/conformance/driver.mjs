@@ -22,6 +22,7 @@ const calls = {
   claim: (id, pool, token) => v.claim(pool, token, { id }),
   unreserve: (id, pool, token) => v.unreserve(pool, token, { id }),
   refund: (id, pool, n) => v.refund(pool, +n, { id }),
+  write: (id, ...command) => v.write(command, { id }),
   incr: (id, key) => v.write(["INCRBY", key, 1], { id }),
   cancel: (id, key) => v.cancel(key, id),
   pool: (pool) => v.pool(pool).then((p) => `${p.limit} ${p.sold} ${p.held}`),

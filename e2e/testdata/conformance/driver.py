@@ -42,6 +42,8 @@ def call(words):
             return v.unreserve(pool, token, id=id)
         case ["refund", id, pool, n]:
             return v.refund(pool, int(n), id=id)
+        case ["write", id, *command]:
+            return v.write(*command, id=id)
         case ["incr", id, key]:
             return v.write("INCRBY", key, 1, id=id)
         case ["cancel", id, key]:
