@@ -156,30 +156,46 @@ func (c *Client) Follow(ctx context.Context, prefix string) iter.Seq[map[string]
 }
 
 func (c *Client) followUntilTrimmed(ctx context.Context, prefix string, yield func(map[string][]byte) bool) (trimmed bool) {
-	values := map[string][]byte{}
+	m := liveMap{prefix, map[string][]byte{}, map[string]uint64{}}
 	var last Page
 	var err error
 	for last, err = range c.List(ctx, Scope{key: prefix}) {
-		last.applyTo(values, prefix)
+		m.list(last)
 	}
-	if err != nil || !yield(values) {
+	if err != nil || !yield(m.values) {
 		return false
 	}
 	for last, err = range c.Changes(ctx, Scope{key: prefix}, last.Cursor) {
-		last.applyTo(values, prefix)
-		if len(last.Changes) > 0 && !yield(values) {
+		m.apply(last)
+		if len(last.Changes) > 0 && !yield(m.values) {
 			return false
 		}
 	}
 	return errors.Is(err, ErrTrimmed)
 }
 
-func (p Page) applyTo(values map[string][]byte, prefix string) {
+// A liveMap has the keys that begin with a prefix.
+type liveMap struct {
+	prefix string
+	values map[string][]byte
+	listed map[string]uint64 // versions; a listing's later pages are newer than the first changes after its cursor
+}
+
+func (m liveMap) list(p Page) {
 	for _, change := range p.Changes {
-		if change.Kind == "set" && strings.HasPrefix(change.Key, prefix) {
-			values[change.Key] = slices.Clone(change.Value) // so that it does not keep its page
-		} else {
-			delete(values, change.Key)
+		m.listed[change.Key] = change.Version
+	}
+	m.apply(p)
+}
+
+func (m liveMap) apply(p Page) {
+	for _, change := range p.Changes {
+		switch {
+		case change.Version < m.listed[change.Key]:
+		case change.Kind == "set" && strings.HasPrefix(change.Key, m.prefix):
+			m.values[change.Key] = slices.Clone(change.Value) // so that it does not keep its page
+		default:
+			delete(m.values, change.Key)
 		}
 	}
 }

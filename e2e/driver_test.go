@@ -31,15 +31,17 @@ type driver func(line string) string
 
 func (d driver) call(format string, args ...any) string { return d(fmt.Sprintf(format, args...)) }
 
+var driverPrograms = map[string]func(*testing.T) []string{
+	"python": func(t *testing.T) []string { return inPython(t, "testdata/conformance/driver.py") },
+	"node":   func(t *testing.T) []string { return inNode(t, "testdata/conformance/driver.mjs") },
+	"java":   func(t *testing.T) []string { return inJava(t, "Driver") },
+}
+
 // startDrivers starts one for each language that is installed.
 func startDrivers(t *testing.T, s *proxySite, timeout time.Duration) map[string]driver {
 	inGo := &goDriver{t: t, c: dialLibrary(t, s.Cluster, client.Options{Timeout: timeout, Patient: true})}
 	drivers := map[string]driver{"go": inGo.call}
-	for name, program := range map[string]func(*testing.T) []string{
-		"python": func(t *testing.T) []string { return inPython(t, "testdata/conformance/driver.py") },
-		"node":   func(t *testing.T) []string { return inNode(t, "testdata/conformance/driver.mjs") },
-		"java":   func(t *testing.T) []string { return inJava(t, "Driver") },
-	} {
+	for name, program := range driverPrograms {
 		t.Run("start "+name, func(needs *testing.T) {
 			drivers[name] = startDriver(t, append(program(needs), s.proxy.url(), fmt.Sprint(timeout.Milliseconds()), cartScriptPath))
 		})

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"fmt"
 	"net"
+	"strings"
 	"testing"
 
 	"github.com/tallyhoe/verdict/internal/lab/local"
@@ -159,4 +160,27 @@ print(*verdict.Verdict(args[0], timeout=60).get("seat"))
 const v = new verdict.Verdict(args[0], { timeoutMs: 60_000 });
 console.log(...(await v.get("seat").finally(() => v.close())));
 `, "ann\n", fakeProxy(t, func([]any) string { return <-replies }))
+}
+
+// A listing's later pages are newer than its cursor. Here a seat was released after the first page, and sold before its own.
+func TestFollowDoesNotUndoItsListingWithOlderChanges(t *testing.T) {
+	t.Parallel()
+	url := fakeProxy(t, func(words []any) string {
+		reply := "*3 +0 +first *1 *4 +{s}1 +sold :10 :-1 "
+		if words[2] == "first" {
+			reply = "*2 +second *2 *4 +del +{s}1 $-1 :5 *4 +set +{s}2 +ann :6 "
+		} else if words[2] == "second" {
+			<-t.Context().Done()
+			return ""
+		}
+		return strings.ReplaceAll(reply, " ", "\r\n")
+	})
+	for name, program := range driverPrograms {
+		t.Run(name, func(t *testing.T) {
+			d := startDriver(t, append(program(t), url, "60000", cartScriptPath))
+			same(t, d("follow {s}"), "ok")
+			eventually(t, "the changes are shown", func() bool { return strings.Contains(d("map"), "ann") })
+			same(t, d("map"), "{s}1=sold {s}2=ann")
+		})
+	}
 }

@@ -240,10 +240,12 @@ export class Verdict {
       try {
         let page = await this.listing(prefix);
         const values = new Map(page.changes.map(({ key, value }) => [key, value]));
+        const listed = new Map(page.changes.map(({ key, version }) => [key, version]));
         yield values;
         for (;;) {
           page = await this.changes(prefix, page.cursor);
-          for (const { kind, key, value } of page.changes) {
+          for (const { kind, key, value, version } of page.changes) {
+            if (version < (listed.get(key) ?? 0)) continue; // the listing's later pages are newer than its cursor
             if (kind === "set") values.set(key, value);
             else values.delete(key);
           }

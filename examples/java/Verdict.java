@@ -98,7 +98,7 @@ final class Verdict {
             String prefix = cartList(i) + ":open:";
             var open = new TreeMap<String, String>();
             try {
-                list(prefix, open);
+                list(prefix, open, new TreeMap<>());
             } catch (Unavailable e) {
                 continue; // the next call tries this list again
             }
@@ -110,13 +110,15 @@ final class Verdict {
     void follow(String prefix, Consumer<Map<String, String>> show) {
         while (true) {
             var values = new TreeMap<String, String>();
+            var listed = new TreeMap<String, Long>();
             try {
-                for (Object cursor = list(prefix, values); ; ) {
+                for (Object cursor = list(prefix, values, listed); ; ) {
                     show.accept(values);
                     var page = (List<?>) ask(List.of("CHANGES", prefix, cursor, "BLOCK", Math.min(1000, timeoutMs / 2)));
                     cursor = page.get(0);
                     for (List<?> change : rows(page.get(1))) {
                         String key = (String) change.get(1);
+                        if ((Long) change.get(3) < listed.getOrDefault(key, 0L)) continue; // the listing's later pages are newer than its cursor
                         if (change.get(0).equals("set") && key.startsWith(prefix)) values.put(key, (String) change.get(2));
                         else values.remove(key);
                     }
@@ -174,14 +176,17 @@ final class Verdict {
         return step instanceof String state ? state : "pending";
     }
 
-    /** Adds the keys that begin with prefix to values, and returns the cursor of the feed. */
-    private Object list(String prefix, Map<String, String> values) throws Unavailable {
+    /** Adds the keys that begin with prefix to values and versions, and returns the cursor of the feed. */
+    private Object list(String prefix, Map<String, String> values, Map<String, Long> versions) throws Unavailable {
         Object position = "0", cursor = null;
         do {
             var page = (List<?>) ask(List.of("SCANV", position, "MATCH", prefix.replaceAll("[\\\\*?\\[]", "\\\\$0") + "*"));
             position = page.get(0);
             if (cursor == null) cursor = page.get(1);
-            for (List<?> row : rows(page.get(2))) values.put((String) row.get(0), (String) row.get(1));
+            for (List<?> row : rows(page.get(2))) {
+                values.put((String) row.get(0), (String) row.get(1));
+                versions.put((String) row.get(0), (Long) row.get(2));
+            }
         } while (!position.equals("0"));
         return cursor;
     }

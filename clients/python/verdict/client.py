@@ -132,10 +132,13 @@ class Verdict:
             with suppress(Trimmed, Unavailable):
                 changes, cursor = self.listing(prefix)
                 values = {change.key: change.value for change in changes}
+                listed = {change.key: change.version for change in changes}
                 yield values
                 while True:
                     changes, cursor = self.changes(prefix, cursor)
                     for change in changes:
+                        if change.version < listed.get(change.key, 0):  # the listing's later pages are newer than its cursor
+                            continue
                         if change.kind == "set":
                             values[change.key] = change.value
                         else:
