@@ -84,7 +84,7 @@ func (o *lineOutput) mendEnd() error {
 	text, start := bytes.TrimRight(part, "\x00"), []byte(`{"kind":"`)
 	ours := bytes.HasPrefix(text, start) || bytes.HasPrefix(start, text)
 	if ours && o.file.Truncate(size-int64(len(part))) == nil {
-		return nil
+		return o.mendEnd() // there may be more zeros
 	}
 	return wholefile.Append(o.file, []byte("\n"))
 }

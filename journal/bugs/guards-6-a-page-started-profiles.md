@@ -12,4 +12,4 @@
 
 **Cost.** At such an address, profiles need `go tool pprof` or `curl`.
 
-**Tests.** TestABrowserThatNamesNoSiteGetsNoProfile, which sends a browser's headers. The case was not run again in Firefox.
+**Tests.** TestABrowserThatNamesNoSiteGetsNoProfile, which sends a browser's headers. In Firefox, the case showed without the fix and not with it (one run each).

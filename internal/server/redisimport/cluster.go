@@ -43,6 +43,7 @@ func scanCluster(ctx context.Context, first *source, visit Visit) error {
 
 // masters returns how to reach each master that s knows of, by its address.
 func (s *source) masters(ctx context.Context) (map[string]redis.Options, error) {
+	//lint:ignore SA1019 Redis 6 has no CLUSTER SHARDS
 	ranges, err := s.ClusterSlots(ctx).Result()
 	isLocal := func(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }
 	asked, _, _ := net.SplitHostPort(s.options.Addr)
