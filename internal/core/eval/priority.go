@@ -11,32 +11,29 @@ import (
 // Priority returns w's priority, judged by the keys that are as they were at version. For one write and any
 // version but [kv.AsTheyAre] it must never rise, so [kv.Ordinary] is always safe.
 func (e *Evaluator) Priority(view kv.View, w command.Write, version uint64) kv.Priority {
-	p := e.priorityByForm(view, w, version)
-	if version == kv.AsTheyAre && p < kv.Releases {
-		return max(p, e.priorityByEffects(view, w))
+	p, kind := e.priorityByForm(view, w, version), w.Kind()
+	mayRelease := kind == command.General || kind == command.Multi || kind == command.Txn && p == kv.Releases
+	if version == kv.AsTheyAre && (mayRelease || kind == command.Watch) {
+		return e.priorityByEffects(view, w, p)
 	}
 	return p
 }
 
-// priorityByEffects runs w. That finds the releases which are made by a script, or by a transaction that also reads,
-// and the watches that those and confirms begin with.
-func (e *Evaluator) priorityByEffects(view kv.View, w command.Write) kv.Priority {
-	if kind := w.Kind(); kind != command.General && kind != command.Multi && kind != command.Watch {
-		return kv.Ordinary
-	}
+// priorityByEffects runs w, whose form has the given priority. That finds the releases which are made by a script, or by a
+// transaction that also reads, and the watches that those and confirms begin with. Releases have no
+// limit but the keys that there are, so one must leave fewer.
+func (e *Evaluator) priorityByEffects(view kv.View, w command.Write, byForm kv.Priority) kv.Priority {
 	effects, reply := e.Run(view, w)
-	has := func(kind effect.Kind) bool {
-		return slices.ContainsFunc(effects, func(e effect.Effect) bool { return e.Kind == kind })
-	}
+	frees := func(x effect.Effect) bool { return x.Kind == effect.Delete && !e.tx.get(x.Key).Present() }
+	watchesAbsent := func(x effect.Effect) bool { return x.Kind == effect.WatchAbsent }
+	small := len(effects) > 0 && len(reply.Body) <= command.SmallResponse && !e.tx.grows()
 	switch {
-	case len(effects) == 0 || len(reply.Body) > command.SmallResponse || e.tx.grows():
-		return kv.Ordinary
-	case has(effect.Delete):
+	case (small || byForm == kv.Releases) && slices.ContainsFunc(effects, frees):
 		return kv.Releases
-	case w.Kind() == command.Watch && !has(effect.WatchAbsent):
+	case small && w.Kind() == command.Watch && !slices.ContainsFunc(effects, watchesAbsent):
 		return kv.Confirms
 	}
-	return kv.Ordinary
+	return min(byForm, kv.Confirms)
 }
 
 func (e *Evaluator) priorityByForm(view kv.View, w command.Write, version uint64) kv.Priority {

@@ -68,7 +68,7 @@ func (s *State) MarkSaved(index uint64) {
 // Unsaved returns the index of the last [State.MarkSaved], or 0 if no delta can be made,
 // and about how many bytes a delta and a whole snapshot would take.
 func (s *State) Unsaved() (since uint64, delta, whole int64) {
-	repeated := int64(s.keys.absent.bytes + len(s.keys.creations.latest)*creationSize)
+	repeated := int64(s.keys.absent.bytes + s.filterBytes + len(s.keys.creations.latest)*creationSize)
 	whole = repeated + s.keys.bytes + s.outcomes.count*rowSize + s.responses.bytes + s.briefResponses.bytes
 	delta = repeated + s.keys.saved.newBytes + int64(s.keys.saved.gone.len)*goneSize + s.responses.unsavedBytes() + s.briefResponses.unsavedBytes()
 	for _, b := range s.outcomes.buckets {

@@ -21,8 +21,8 @@ func (s *State) forget() {
 		s.outcomes.forget(briefDates, mark)
 	}
 	s.forgetRefusals(0, floor)
-	s.thresholds.forget(0, floor)
-	s.thresholds.forget(briefDates, mark)
+	s.filterBytes -= s.thresholds.forget(0, floor)
+	s.filterBytes -= s.thresholds.forget(briefDates, mark)
 	s.responses.forget(s.floor)
 	s.briefResponses.forget(s.Mark())
 }

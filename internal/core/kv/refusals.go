@@ -12,9 +12,10 @@ import (
 // under its ID, so the ID alone must say that it is void.
 //
 // A refusal gets a row in a bucket of refusals, and counts as a brief outcome. When those are short of room
-// too, the bucket's date is closed: its rows go, and every ID of that date that has no outcome is void.
+// too, the bucket's date is closed: a filter replaces its rows, and voids a few other IDs too.
+// As a last resort the filter goes, and then every ID of that date that has no outcome is void.
 //
-//  1. A refused ID has a row, or its date is closed, or it has expired.
+//  1. A refused ID has a row, or is in its date's filter, or it has expired.
 //  2. A closed date has a threshold, and no bucket of refusals.
 //
 // A threshold from before [cluster.RefusalLevel] stands for refusals too, so it closes its date.
@@ -24,9 +25,12 @@ const refusalDates = 2 * briefDates
 
 // These decide what an entry does, so they belong to the log's format. Both are in milliseconds of group time.
 const (
-	closeAge   = 3000 // a younger date stays open while it can, since releases still come under its IDs
+	closeAge   = 3000 // a younger date keeps its rows while it can, since most releases come under its IDs
 	closeEvery = 250  // one date at a time, since a leader hears late that a shortage has ended
 )
+
+// maxFilterBytes is a group's room for filters, which holds a million refusals. It belongs to the log's format too.
+const maxFilterBytes = 2 << 20
 
 // refusesByID reports whether this file applies to id.
 func (s *State) refusesByID(id outcome.ID) bool {
@@ -35,24 +39,42 @@ func (s *State) refusesByID(id outcome.ID) bool {
 
 // closed reports whether id is void unless it has an outcome.
 func (s *State) closed(id outcome.ID) bool {
-	_, found := s.thresholds.search(bucketDate(id))
-	return found && s.refusesByID(id)
+	i, found := s.thresholds.search(bucketDate(id))
+	return found && s.refusesByID(id) && s.thresholds[i].refused.has(id)
 }
 
-// void sees to it that nothing is ever executed under id, which has no outcome.
+// void sees to it that nothing is ever executed under id, for which [State.Lookup] has no answer.
 func (s *State) void(id outcome.ID, why outcome.Reason) {
-	if s.short.Has(room.Brief) {
-		s.closeDate(bucketDate(id))
+	date := bucketDate(id)
+	if i, found := s.thresholds.search(date); found {
+		s.thresholds[i].refused.add(id)
 		return
 	}
-	s.outcomes.add(refusalDates+bucketDate(id), id, 0, new(outcome.Refusal(why)))
+	s.outcomes.add(refusalDates+date, id, 0, new(outcome.Refusal(why)))
+	if s.short.Has(room.Brief) {
+		s.closeDate(date)
+	}
 }
 
-// closeDate must not be given a date that is closed.
+// closeDate replaces the bucket of refusals of that date with a filter.
 func (s *State) closeDate(date int64) {
-	i, _ := s.thresholds.search(date)
-	s.thresholds = slices.Insert(s.thresholds, i, threshold{date, s.keys.version, aboveAll})
+	i, _ := s.outcomes.search(refusalDates + date)
+	b := s.outcomes.buckets[i]
+	refused := newFilter(int(b.rows.len))
+	for n := range b.rows.len {
+		refused.add(row(b.rows.at(n)).id(date))
+	}
+	i, _ = s.thresholds.search(date)
+	s.thresholds = slices.Insert(s.thresholds, i, threshold{date, s.keys.version, aboveAll, refused})
 	s.forgetRefusals(date, date+1)
+	for s.filterBytes += len(refused); s.filterBytes > maxFilterBytes; {
+		s.dropOldestFilter()
+	}
+}
+
+func (s *State) dropOldestFilter() {
+	t := &s.thresholds[slices.IndexFunc(s.thresholds, func(t threshold) bool { return t.refused != nil })]
+	s.filterBytes, t.refused = s.filterBytes-len(t.refused), nil
 }
 
 func (s *State) forgetRefusals(from, to int64) {
@@ -61,13 +83,14 @@ func (s *State) forgetRefusals(from, to int64) {
 	}
 }
 
-// closeOldestDate makes room, if the current entry asks for it. Group time was before until that entry.
-func (s *State) closeOldestDate(before int64) {
-	if s.outcomes.refusals == 0 || !s.short.Has(room.OldBrief) || before/closeEvery == s.time/closeEvery {
+// shrinkRefusals makes room, if the current entry asks for it. Group time was before until that entry.
+func (s *State) shrinkRefusals(before int64) {
+	if !s.short.Has(room.OldBrief) || before/closeEvery == s.time/closeEvery {
 		return
 	}
-	i, _ := s.outcomes.search(refusalDates)
-	if date := s.outcomes.buckets[i].date - refusalDates; date < dateOf(s.time-closeAge) {
-		s.closeDate(date)
+	if i, _ := s.outcomes.search(refusalDates); s.outcomes.refusals > 0 && s.outcomes.buckets[i].date-refusalDates < dateOf(s.time-closeAge) {
+		s.closeDate(s.outcomes.buckets[i].date - refusalDates)
+	} else if s.short.Has(room.Brief) && s.filterBytes > 0 {
+		s.dropOldestFilter()
 	}
 }

@@ -96,12 +96,34 @@ func TestRefusalsGiveBackTheirRoomAndLetNewReleasesPass(t *testing.T) {
 	}
 	equal(t, "at most five seconds of refusals are kept", d.outcomes.refusals <= 50*(flood+1), true)
 
+	passed := 0
+	for i := range 100 {
+		id := outcome.NewID(d.Time()-10_000, 2, uint64(i)<<2)
+		if _, void := d.Lookup(id, 0); !void {
+			passed++
+		}
+	}
+	equal(t, "nearly all new IDs of a slow clock can be used", passed >= 95, true)
+
 	before := d.Use().Total()
 	d.lack(room.Outcomes | room.Brief)
 	for range flood {
 		equal(t, "an overwrite", d.apply(txnOf(set(seat(0), nil, 0))).Reason, outcome.NoRoom)
 	}
 	equal(t, "without any room, a refusal takes none", d.Use().Total() <= before, true)
+}
+
+func TestAWriteThatSetsWhatItDeletesIsNoRelease(t *testing.T) {
+	again := set(seat(0), []byte("ann"), 0)
+	for _, w := range []command.Write{
+		txnOf(ifEqual(seat(0), "ann"), del(seat(0)), again),
+		command.NewMulti(nil, nil, command.Queue(nil).With(queuedWrite(del(seat(0)))).With(queuedWrite(again))),
+	} {
+		d := newDriver(Heap)
+		d.do(again)
+		d.lack(room.Outcomes | room.Reserve)
+		equal(t, "the reason", d.apply(w).Reason, outcome.NoRoom)
+	}
 }
 
 func TestTheLevelNeverFalls(t *testing.T) {

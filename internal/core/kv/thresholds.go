@@ -26,6 +26,7 @@ type threshold struct {
 	date    int64
 	version uint64
 	minimum Priority
+	refused filter // see refusals.go
 }
 
 // A Priority says how much a write is needed when there is little room.
@@ -46,11 +47,23 @@ func (ts thresholds) search(date int64) (int, bool) {
 	return slices.BinarySearchFunc(ts, date, func(t threshold, date int64) int { return cmp.Compare(t.date, date) })
 }
 
-// forget drops the thresholds from one date up to another.
-func (ts *thresholds) forget(from, to int64) {
+// forget drops the thresholds from one date up to another, and returns the bytes of their filters.
+func (ts *thresholds) forget(from, to int64) (freed int) {
 	i, _ := ts.search(from)
 	j, _ := ts.search(to)
+	for _, t := range (*ts)[i:j] {
+		freed += len(t.refused)
+	}
 	*ts = slices.Delete(*ts, i, j)
+	return freed
+}
+
+func (ts thresholds) clone() thresholds {
+	ts = slices.Clone(ts)
+	for i := range ts {
+		ts[i].refused = slices.Clone(ts[i].refused)
+	}
+	return ts
 }
 
 // MayRefuse reports whether any write under id could be refused in an entry that has room for its outcome.
@@ -73,7 +86,7 @@ const AsTheyAre = math.MaxUint64
 func (s *State) AlreadyRefused(id outcome.ID, void outcome.Reason, priority Judge) (outcome.Outcome, bool) {
 	i, found := s.thresholds.search(bucketDate(id))
 	switch {
-	case !found:
+	case !found, s.refusesByID(id):
 		return outcome.Outcome{}, false
 	case void != 0:
 		return outcome.Refusal(void), s.thresholds[i].minimum == aboveAll
@@ -111,7 +124,7 @@ func (s *State) Refuse(id outcome.ID, void outcome.Reason, priority Judge) outco
 }
 
 func (s *State) refuseByThreshold(id outcome.ID, void outcome.Reason, priority Judge) outcome.Reason {
-	t := threshold{bucketDate(id), s.keys.version, s.leastPriority(id)}
+	t := threshold{bucketDate(id), s.keys.version, s.leastPriority(id), nil}
 	i, found := s.thresholds.search(t.date)
 	if found {
 		t.version, t.minimum = s.thresholds[i].version, max(t.minimum, s.thresholds[i].minimum)
@@ -135,11 +148,22 @@ const (
 	thresholdSize = 3 * 8
 )
 
+func (t threshold) size() int {
+	if t.refused == nil {
+		return thresholdSize
+	}
+	return thresholdSize + 1 + filterSize + len(t.refused)
+}
+
 // copyThresholds reports whether it got to the end.
 func (p *Snapshot) copyThresholds(c *chunker) bool {
-	for ; len(p.thresholds) > 0 && c.fits(thresholdSize); p.thresholds = p.thresholds[1:] {
+	for ; len(p.thresholds) > 0 && c.fits(p.thresholds[0].size()); p.thresholds = p.thresholds[1:] {
 		t := p.thresholds[0]
 		c.item(thresholdTag, uint64(t.date), t.version, uint64(t.minimum))
+		if t.refused != nil {
+			c.item(filterTag, uint64(len(t.refused)))
+			c.buf = append(c.buf, t.refused...)
+		}
 	}
 	return len(p.thresholds) == 0
 }
@@ -154,7 +178,7 @@ func (l *Loader) threshold(b []byte) (rest []byte, err error) {
 	if i < len(s.thresholds) || version > s.keys.version || minimum > uint64(aboveAll) {
 		return nil, errors.New("a threshold is out of order or contradicts the header")
 	}
-	s.thresholds = append(s.thresholds, threshold{date, version, Priority(minimum)})
+	s.thresholds = append(s.thresholds, threshold{date, version, Priority(minimum), nil})
 	s.forgetRefusals(date, date+1) // the snapshot before a delta may have them
 	return b[thresholdSize:], nil
 }
