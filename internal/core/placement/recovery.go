@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -58,7 +59,7 @@ var ErrOvertaken = errors.New("another recovery of the group has taken over; see
 // BeginRecoveries ends the present history of each attempt's group, unless another recovery has changed
 // it since the plan. It sets the members of those that begin, with other nodes in place of any that are not fit.
 func BeginRecoveries(m *cluster.Map, v View, attempts []*Attempt) *cluster.Map {
-	d := newDraft(m, v)
+	d, taken := newDraft(m, v), map[cluster.NodeID]int64{}
 	for _, a := range attempts {
 		group := d.Group(a.Group)
 		a.Members = nil
@@ -70,25 +71,50 @@ func BeginRecoveries(m *cluster.Map, v View, attempts []*Attempt) *cluster.Map {
 		}
 		group.Generation, group.Recovery.Time = a.Generation, max(group.Recovery.Time, a.Time)
 		group.Term, group.Leader = max(group.Term, a.Term), 0
-		a.Members = d.intendFit(a.Group, v)
+		a.Members = d.intendFit(a.Group, v, taken)
 	}
 	return d.Map
 }
 
-// intendFit replaces the nodes of g that are not fit, as far as the zones allow, and returns those that are.
-func (d *draft) intendFit(g cluster.GroupID, v View) []cluster.NodeID {
-	unfit := func(n cluster.NodeID) bool { return !v.Fit(n) }
+// intendFit replaces the nodes of g that are not fit or lack room, as far as the zones allow, and returns
+// those that can start it. taken has the bytes that each node is getting of other groups.
+func (d *draft) intendFit(g cluster.GroupID, v View, taken map[cluster.NodeID]int64) []cluster.NodeID {
+	size := v.sizeOf(g)
+	holds := func(n cluster.NodeID) bool { return slices.Contains(v.Group(g).holders, n) }
+	unfit := func(n cluster.NodeID) bool {
+		free, limited := v.nodes[n].Room.Free()
+		return !v.Fit(n) || limited && !holds(n) && taken[n]+size > free
+	}
+	roomy := *d
+	roomy.hosts = slices.DeleteFunc(slices.Clone(d.hosts), unfit)
 	for _, from := range d.Group(g).Intended {
-		to := d.bestHost(g, from)
+		to := roomy.bestHost(g, from)
 		if unfit(from) && to != 0 && d.zoneCost(g, from, to) <= 0 {
 			d.swap(g, from, to)
 		}
 	}
 	fit := slices.DeleteFunc(slices.Clone(d.Group(g).Intended), unfit)
+	for _, n := range fit {
+		taken[n] += size - v.nodes[n].replica(g).Bytes
+	}
 	if len(fit) == 0 {
 		return []cluster.NodeID{v.Group(g).best.Node}
 	}
 	return fit
+}
+
+// sizeOf returns the bytes of g's largest replica. If all have retired to files, it takes g for a group of average size.
+func (v View) sizeOf(g cluster.GroupID) int64 {
+	var own, sum, count int64
+	for _, report := range v.nodes {
+		own = max(own, report.replica(g).Bytes)
+		for _, r := range report.Replicas {
+			if r.Group != cluster.PlacementGroup {
+				sum, count = sum+r.Bytes, count+1
+			}
+		}
+	}
+	return cmp.Or(own, sum/max(count, 1))
 }
 
 // FinishRecovery publishes in m the history that a has bootstrapped from source, which starts in term. m must not be shared.

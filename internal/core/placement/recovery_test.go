@@ -63,3 +63,21 @@ func TestACopyThatNeverServedLosesToOneThatDid(t *testing.T) {
 		}
 	}
 }
+
+func TestARecoveryGivesNoNodeMoreThanItHasRoomFor(t *testing.T) {
+	c := newModel(t, unzoned(3), 2, 3)
+	c.add("")
+	c.down[2], c.down[3] = true, true
+	reports := c.reports()
+	for i := range reports {
+		reports[i].Room.KeysLimit = 150
+		for j := range reports[i].Replicas {
+			reports[i].Replicas[j].Bytes = 100
+		}
+	}
+	first, second := &Attempt{Generation: 101}, &Attempt{Group: 1, Generation: 101}
+	BeginRecoveries(c.m, See(c.m, reports), []*Attempt{first, second})
+	if len(first.Members) != 2 || len(second.Members) != 1 {
+		t.Errorf("the spare has room for one group, and they start on %v and %v", first.Members, second.Members)
+	}
+}
