@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
@@ -106,5 +108,29 @@ func TestVouchingEndsASwapAfterAPowerCutAndTheLossOfItsZone(t *testing.T) {
 		s.successor()
 		s.expectSwapEnds()
 		s.commit(s.b)
+	})
+}
+
+// No disk has the news that the swap has ended, so after the power cut the shared vote needs the old voter.
+func TestARemovedReplicaStaysUntilItsRemovalIsStored(t *testing.T) {
+	tell(t, 3, func(s *stage) {
+		s.beginSwap(s.a)
+		voters := except(s.nodes, s.a)
+		s.loseRaft(raftpb.MsgAppResp)
+		s.moment()
+		for _, n := range voters {
+			n.diskStalled = true
+		}
+		s.net.dropIf = nil
+		s.expectSwapEnds()
+		s.pass(10 * timeout)
+		for _, n := range s.nodes {
+			n.copyDisk()
+			n.crash(true)
+			n.contents, n.diskStalled = n.copies[len(n.copies)-1], false // nothing that was under way reaches the disk
+		}
+		s.must(!s.b.hasStoredCommit(0, s.group.members.Epoch), "the voters have forgotten the end")
+		s.start(s.nodes...)
+		s.successor()
 	})
 }
