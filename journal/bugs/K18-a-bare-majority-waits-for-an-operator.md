@@ -12,6 +12,7 @@
 |---|---|
 | A reboots | B and C were cut off for a moment. A, D and E committed a write. D and E died, and A came back on a copy from before. That is one lost disk, which must be safe. |
 | A and B restart together | C was cut off. Copies of the two folders ran on other machines, and committed a write with D and E. Then the originals started beside their marks. |
+| Of three voters, A restarts, and the only other's clock is [over 5 s ahead](audit-3-one-fast-clock-ended-a-proof.md) | A's machine was resumed from a snapshot of its memory, with an old disk and its mark. |
 
 **What was tried.** The second case did once serve after the grace period, and the audit lost writes by it that 7ce2934a keeps. The planted bug "two proofs end the wait for the others" shows that again, and "a sync mark outlasts its boot" stands for the first.
 Only something outside the folder that outlasts a boot and cannot be copied, such as a counter in hardware, could tell a reboot from its twin.

@@ -21,11 +21,12 @@ type Self struct {
 	doubt     message.Doubt
 	witnessed message.EntryID // the latest barrier heard of while in doubt
 	proof     Proof           // the replica's part of its node's sync mark
+	clocks    clocks
 }
 
 // NewSelf returns the doubt about a replica that starts from saved.
 func NewSelf(w *world.World, saved disk.Saved) Self {
-	s := Self{w: w, group: saved.Group, id: saved.State.Replica, nonce: w.Nonce()}
+	s := Self{w: w, group: saved.Group, id: saved.State.Replica, nonce: w.Nonce(), clocks: clocks{disputed: world.Never}}
 	s.doubt = message.Doubt{Nonce: s.nonce, Blank: saved.State.Blank, OldCopy: saved.State.Stale}
 	if saved.Proof.Replica != s.id || saved.State.Blank {
 		saved.Proof = disk.Proof{}
@@ -123,21 +124,6 @@ func (s *Self) Fences() message.Fences { return s.proof.fences }
 
 // RaiseFences is [Proof.Raise]. If a fence has risen, call SaveProof before anything is sent.
 func (s *Self) RaiseFences(fences message.Fences) bool { return s.proof.Raise(fences) }
-
-// maxClockLag is how far a peer's wall clock may be ahead of a start with a proof, in milliseconds.
-const maxClockLag = 5000
-
-// CheckClock returns a fence that ends the proof, if a peer's clock is far ahead. The machine may have been resumed
-// from a snapshot of its memory, old mark and all. If its clock has been set since, the mark itself has noticed.
-func (s *Self) CheckClock(peersWall int64) (fence message.EntryID, ends bool) {
-	if !s.Proved() || peersWall-s.w.Now.Wall <= maxClockLag {
-		return fence, false
-	}
-	s.w.Log.Warn("a peer's clock is far ahead, so the sync mark does not count", "group", s.group)
-	fence = s.proof.trusted
-	fence.Index++
-	return fence, true
-}
 
 // RenewProof lets the sync mark speak for a replica that is trusted. Below that level, a peer may keep no fence.
 func (s *Self) RenewProof(last message.EntryID) {

@@ -19,11 +19,11 @@ func (r *Replica) hearFences(fences message.Fences, from cluster.ReplicaID, send
 	sender.Disprove(r.self.Fences().Of(from))
 }
 
-// checkProofAgainst gives up the proof if a peer's clock is far ahead.
-func (r *Replica) checkProofAgainst(wall int64) {
-	if fence, ends := r.self.CheckClock(wall); ends {
-		r.raiseFences(message.Fences{All: fence})
-	}
+// checkClock gives up the proof if the peers' clocks are far ahead, and reports whether to take this peer's message.
+func (r *Replica) checkClock(peer cluster.ReplicaID, doubt message.Doubt, wall int64) bool {
+	fence, heard := r.self.CheckClock(peer, doubt, wall)
+	r.raiseFences(message.Fences{All: fence})
+	return heard
 }
 
 func (r *Replica) raiseFences(fences message.Fences) {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"github.com/tallyhoe/verdict/internal/core/rejoin"
 	"github.com/tallyhoe/verdict/internal/lab/mark"
@@ -127,5 +128,18 @@ func TestABareMajorityServesThroughAReboot(t *testing.T) {
 		s.a.reboot()
 		s.a.start()
 		s.within(3*grace, "a rejoins", func() bool { return s.a.replica(0).Trusted })
+	})
+}
+
+func TestOneFastClockDoesNotEndAnothersProof(t *testing.T) {
+	tellWithMarks(t, 5, func(s *stage) {
+		s.c.crash(true)
+		s.d.crash(true)
+		fast := pick(s.rand, s.leader, s.b)
+		fast.skew = 6 * time.Second
+		s.restartTogether(s.a)
+		s.within(grace, "a rejoins", func() bool { return s.a.replica(0).Trusted })
+		s.commit(s.a)
+		fast.skew = 0
 	})
 }
