@@ -4,6 +4,6 @@
 
 **Cause.** A refusal raised a threshold for every ID of its second. If that second lay ahead, other clients reached it after the shortage had ended.
 
-**Fix.** That of [core-1](core-1-a-refused-transaction-committed.md): a refusal now voids only its own ID. A second that lies ahead is closed only if brief outcomes are at their hard limit too, so that not even a refusal can be remembered.
+**Fix.** That of [core-1](core-1-a-refused-transaction-committed.md): a refusal now voids only its own ID.
 
 **Test.** TestAFastClocksRefusalStopsNoOtherID fails without the fix.

@@ -28,4 +28,4 @@ These were argued, and not built. Some limit must remain: clients choose the IDs
 **Cost.** 40 bytes for each refusal, within the budget that brief outcomes had already. If a flood outgrows their share, a release whose ID is dated over 3 s ago can get a needless `no-room`. A cluster keeps the bug until `upgrade finalize`.
 
 **Tests.** TestNothingCommitsUnderARefusedID sends any write under each ID, across an upgrade, snapshots and deltas. TestNoCommandCommitsUnderAnIDThatFoundNoRoom, TestRefusalsGiveBackTheirRoomAndLetNewReleasesPass and TestTheLevelNeverFalls. All fail without the fix.
-The simulator's shortages now rise to level 10 in mid-run, and send a release under each refused ID. Without the fix, some of the first 300 seeds fail.
+At level 10, the simulator's shortages now send a release under each refused ID. Without the fix, some of the first 300 seeds fail.

@@ -12,8 +12,10 @@ import (
 // A filter is a Bloom filter of IDs. The nil filter has them all. Its sizes and its hash belong to the log's format.
 type filter []byte
 
+const bytesPerID = 2
+
 // newFilter returns one that, with so many IDs, wrongly has one in 400 of the others.
-func newFilter(ids int) filter { return make(filter, min(max(2*ids, 256), 128<<10)) }
+func newFilter(ids int) filter { return make(filter, min(max(bytesPerID*ids, 256), 128<<10)) }
 
 func (f filter) bits(id outcome.ID) (bits [4]uint32) {
 	h := xxh3.Hash128(id[:])

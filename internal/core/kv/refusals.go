@@ -29,6 +29,9 @@ const (
 	closeEvery = 250  // one date at a time, since a leader hears late that a shortage has ended
 )
 
+// fewRefusals is how many rows a date may have while brief outcomes are at their hard limit.
+const fewRefusals = 4096
+
 // maxFilterBytes is a group's room for filters, which holds a million refusals. It belongs to the log's format too.
 const maxFilterBytes = 2 << 20
 
@@ -51,16 +54,16 @@ func (s *State) void(id outcome.ID, why outcome.Reason) {
 		return
 	}
 	s.outcomes.add(refusalDates+date, id, 0, new(outcome.Refusal(why)))
-	if s.short.Has(room.Brief) {
-		s.closeDate(date)
+	if b, _, _ := s.outcomes.find(id); s.short.Has(room.Brief) && b.rows.len >= fewRefusals {
+		s.closeDate(date, fewRefusals*rowSize/bytesPerID) // more will come, and the filter takes no more room than the rows
 	}
 }
 
-// closeDate replaces the bucket of refusals of that date with a filter.
-func (s *State) closeDate(date int64) {
+// closeDate replaces the bucket of refusals of that date with a filter for at least so many IDs.
+func (s *State) closeDate(date int64, ids int) {
 	i, _ := s.outcomes.search(refusalDates + date)
 	b := s.outcomes.buckets[i]
-	refused := newFilter(int(b.rows.len))
+	refused := newFilter(max(ids, int(b.rows.len)))
 	for n := range b.rows.len {
 		refused.add(row(b.rows.at(n)).id(date))
 	}
@@ -88,9 +91,12 @@ func (s *State) shrinkRefusals(before int64) {
 	if !s.short.Has(room.OldBrief) || before/closeEvery == s.time/closeEvery {
 		return
 	}
-	if i, _ := s.outcomes.search(refusalDates); s.outcomes.refusals > 0 && s.outcomes.buckets[i].date-refusalDates < dateOf(s.time-closeAge) {
-		s.closeDate(s.outcomes.buckets[i].date - refusalDates)
-	} else if s.short.Has(room.Brief) && s.filterBytes > 0 {
+	young := dateOf(s.time - closeAge)
+	if i, _ := s.outcomes.search(refusalDates); s.outcomes.refusals > 0 && s.outcomes.buckets[i].date-refusalDates < young {
+		s.closeDate(s.outcomes.buckets[i].date-refusalDates, 0)
+	}
+	hasOldFilter := func(t threshold) bool { return t.refused != nil && t.date < young }
+	if s.short.Has(room.Brief) && slices.ContainsFunc(s.thresholds, hasOldFilter) {
 		s.dropOldestFilter()
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
@@ -104,13 +105,43 @@ func TestRefusalsGiveBackTheirRoomAndLetNewReleasesPass(t *testing.T) {
 		}
 	}
 	equal(t, "nearly all new IDs of a slow clock can be used", passed >= 95, true)
+}
 
-	before := d.Use().Total()
-	d.lack(room.Outcomes | room.Brief)
-	for range flood {
-		equal(t, "an overwrite", d.apply(txnOf(set(seat(0), nil, 0))).Reason, outcome.NoRoom)
+func TestReleasesPassWhileNotEvenRefusalsHaveRoom(t *testing.T) {
+	d := newDriver(Heap)
+	const seats = 100
+	for i := range seats {
+		d.do(set(seat(i), []byte("ann"), 0))
 	}
-	equal(t, "without any room, a refusal takes none", d.Use().Total() <= before, true)
+	var refused []outcome.ID
+	released := 0
+	for i := range seats {
+		d.begin(Stamp{Time: d.Time() + 10, Short: room.Outcomes | room.OldBrief | room.Brief, Level: cluster.NewestLevel})
+		for range 300 {
+			refused = append(refused, outcome.NewID(d.Time(), 3, uint64(len(refused))<<2))
+			d.Apply(refused[len(refused)-1], txnOf(set(seat(i), nil, 0)), 0)
+		}
+		if d.apply(txnOf(del(seat(i)))).Status == outcome.Committed {
+			released++
+		}
+	}
+	equal(t, "nearly all releases pass", released >= 95, true)
+	equal(t, "two seconds of refusals take little room", d.Use().Brief <= 2*fewRefusals*(rowSize+slotSize), true)
+	d.reload(t)
+	for _, id := range refused {
+		o, _ := d.Lookup(id, 0)
+		equal(t, "a refused ID", o.Reason, outcome.NoRoom)
+	}
+}
+
+func TestAPlainReleaseThatReadsPassesInAShortage(plain *testing.T) {
+	t := mark.OpenBug(plain, "room-5", "the release")
+	d := newDriver(Heap)
+	d.do(set(seat(0), []byte("ann"), 0))
+	d.lack(room.OldBrief | room.Brief)
+	release := command.NewMulti(nil, nil, command.Queue(nil).With(queuedRead(seat(0))).With(queuedWrite(del(seat(0)))))
+	o, _ := d.Apply(outcome.NewBriefID(d.Time(), 1, 4), release, 0)
+	equal(t, "the release", o.Status, outcome.Committed)
 }
 
 func TestAWriteThatSetsWhatItDeletesIsNoRelease(t *testing.T) {

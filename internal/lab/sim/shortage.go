@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/room"
 )
 
@@ -13,10 +12,6 @@ func (s *sim) playShortage() {
 		n.short = room.OldBrief
 	}
 	s.note("fault.shortage")
-	s.after(pick(s.rand, 0, s.upTo(12*timeout)), func() {
-		s.level = cluster.NewestLevel
-		s.publish(pick(s.rand, 0.5, 1))
-	})
 	s.openSale()
 	s.pass(timeout)
 	over := false

@@ -9,11 +9,17 @@ import (
 )
 
 func TestAUnixTimeGoesByClocksThatHaveBeenSetRight(t *testing.T) {
+	for _, step := range []time.Duration{20 * time.Second, 2 * timeout} {
+		t.Run(step.String(), func(t *testing.T) { holdByUnixTimeAfter(t, step) })
+	}
+}
+
+func holdByUnixTimeAfter(t *testing.T, step time.Duration) {
 	tellFromFounding(t, 10, 3, 4, func(s *stage) {
 		s.settings.Retention, s.level, s.wildClocks = 5*time.Minute, cluster.NewestLevel, true
 		s.publish(1)
 		s.raiseCurtain()
-		for _, skew := range []time.Duration{20 * time.Second, 0} {
+		for _, skew := range []time.Duration{step, 0} {
 			for _, n := range s.nodes {
 				n.skew = skew
 			}
@@ -26,7 +32,7 @@ func TestAUnixTimeGoesByClocksThatHaveBeenSetRight(t *testing.T) {
 			c.inner = true // a history has no Unix times
 			s.expect(c, outcome.Committed)
 			left := s.group.state.Get([]byte(seat)).TTL(s.group.state.Stopwatch())
-			s.must(4800 < left && left < 5200, "the hold has five seconds left")
+			s.must(4900 < left && left < 5100, "the hold has five seconds left")
 		}
 		holdsOnTime(s.a, "{0}first")
 		s.pass(10 * timeout)
