@@ -259,8 +259,12 @@ func TestProxyStartsBeforeItsClusterAndStopsGracefully(t *testing.T) {
 		for ; client.flush() == nil; client.send("INCR", "n") {
 		}
 	}()
-	answered := 0
+	answered, refused := 0, false
 	for reply, err := client.receive(); err == nil; reply, err = client.receive() {
+		if refused = refused || answered >= 1000 && isError(reply, "NOTREADY"); refused {
+			same(t, isError(reply, "NOTREADY"), true)
+			continue
+		}
 		answered++
 		same(t, reply, answered)
 		if answered == 1000 {

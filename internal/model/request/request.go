@@ -45,7 +45,7 @@ type Request struct {
 
 	Overtakes bool // Write: it is a cancellation that has no order to keep
 
-	Waited time.Duration // behind requests of its source that were not served; only a proxy heeds it
+	Waited time.Duration // since its command can first have come; only a proxy heeds it
 	Came   time.Duration // Write, Fate: the node notes here when it got the request, by its running time
 
 	Outcome    outcome.Outcome // Write, Fate
@@ -64,11 +64,6 @@ type Request struct {
 
 // NoSlot is the Slot of a request that has no one slot, or no order to keep.
 const NoSlot = -1
-
-// Unserved reports whether r has ended for want of a leader's answer.
-func (r *Request) Unserved() bool {
-	return r.Refused || r.Outcome.Reason == outcome.CutOff || r.Outcome.Reason == outcome.NoLeader
-}
 
 // LacksResponse reports whether r's outcome has a response that was left out. See [Fetch].
 func (r *Request) LacksResponse() bool {

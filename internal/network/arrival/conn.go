@@ -1,6 +1,7 @@
 package arrival
 
 import (
+	"cmp"
 	"errors"
 	"net"
 	"os"
@@ -36,6 +37,7 @@ const (
 type Conn struct {
 	net.Conn
 	BeforeWait func() // is called before the reader waits for anything but input
+	Timed      bool   // [Conn.Came] will be asked
 
 	watch  *Watch
 	kernel socket.Inspector
@@ -43,12 +45,15 @@ type Conn struct {
 	sent    time.Duration // the date of what has been read
 	advance bool          // the next read may change it
 	burst   burst
+	came    time.Duration // like sent, by the ledger
+	ledger  ledger
 
 	empty      time.Duration // when the socket was last known to be empty
 	segments   uint32        // so many had been read by then, at least
 	lastRead   time.Duration // that brought input
 	awaited    time.Duration // when Read was first called after that, or 0
-	unattended bool          // input had come by then
+	left       time.Duration // when the reader last stopped waiting for input, or 0 if it waits
+	unattended bool          // the unread input came while it did not wait
 	delay      time.Duration // see [Conn.SetDelay]
 	longWait   longWait
 	stale      time.Duration // until then, input may be the rest of what has crossed a cut
@@ -59,10 +64,11 @@ type Conn struct {
 }
 
 type burst struct {
-	open  bool
-	date  time.Duration
-	bytes int
-	trips int // spent in waiting for more
+	open    bool
+	date    time.Duration
+	bytes   int
+	trips   int // spent in waiting for more
+	drained int // its bytes, when the reader last waited for a local writer
 
 	// All that the client had sent by nextDate is within the first nextAt bytes. So even a burst without end gets younger.
 	nextDate time.Duration
@@ -82,6 +88,7 @@ func (w *Watch) Wrap(sock net.Conn) *Conn {
 		c.empty = ago(now, in.SinceSent)
 		c.lastRead = c.empty
 	}
+	c.left, c.ledger.date = c.lastRead, min(c.lastRead, w.Pulse(now).Unnoticed(now))
 	if in.Resent { // a cut may have come in the handshake, when the client could already send
 		c.awaited = lease.Past
 	}
@@ -96,31 +103,33 @@ func (c *Conn) SetDelay(d time.Duration) { c.delay = d }
 
 // Read takes a reader that gets [socket.ErrNoInput] to wait from then on.
 func (c *Conn) Read(b []byte) (int, error) {
-	if c.awaited == 0 {
-		c.awaited = Now()
-		c.unattended = !c.burst.open && c.awaited-c.lastRead > precision && c.kernel.Unread() > 0
+	if c.left != 0 {
+		now := Now()
+		c.unattended = c.unattended || !c.burst.open && now-c.left > precision && c.kernel.Unread() > 0
+		c.awaited, c.left = cmp.Or(c.awaited, now), 0
 	}
-	unattended := c.unattended
-	c.reading.Store(!c.burst.open && !unattended)
+	c.reading.Store(!c.burst.open && !c.unattended)
+	b = b[:c.ledger.next(len(b))]
 	n, err := c.Conn.Read(b)
 	if err == socket.ErrNoInput {
 		return 0, err
 	}
 	c.reading.Store(false)
-	c.unattended = false
 	switch {
 	case n > 0:
-		c.noteInput(n, n == len(b), unattended)
+		c.noteInput(n, n == len(b))
 	case errors.Is(err, os.ErrDeadlineExceeded):
+		c.left = Now()
 		c.recount()
+		c.Look()
 	case err != nil:
 		c.ended.Store(true)
 	}
 	return n, err
 }
 
-// noteInput dates the n bytes of a read. They were unattended if they came while the reader did other things.
-func (c *Conn) noteInput(n int, filled, unattended bool) {
+// noteInput dates the n bytes of a read.
+func (c *Conn) noteInput(n int, filled bool) {
 	now, b := Now(), &c.burst
 	if now-c.awaited > lease.Bound {
 		c.longWait = longWait{c.awaited, now}
@@ -128,18 +137,28 @@ func (c *Conn) noteInput(n int, filled, unattended bool) {
 		c.longWait = longWait{}
 	}
 	if !b.open {
-		*b = burst{date: c.firstArrival(now, unattended)}
+		*b = burst{date: c.firstArrival(now)}
+		c.ledger.date = max(c.ledger.date, b.date)
+		if now < c.stale {
+			b.date = lease.Past
+		}
 		b.nextDate = b.date
 	}
 	if c.advance {
-		c.sent, c.advance = b.date, false
+		c.sent, c.came, c.advance = b.date, c.ledger.date, false
 	}
-	c.lastRead, c.awaited = now, 0
+	c.lastRead, c.left, c.awaited, c.unattended = now, now, 0, false
 
 	b.bytes += n
+	c.ledger.read += int64(n)
 	b.open = (filled || b.bytes >= windowFull) && c.kernel.Unread() > 0
 	if !b.open && b.bytes >= windowFull && now-b.date > lease.Bound {
-		b.open = c.awaitMore()
+		b.open = c.awaitMore() || c.awaitWriter()
+	}
+	if c.Timed && !b.open {
+		c.ledger.restart(c.watch.Pulse(now).Unnoticed(now))
+	} else if c.Timed {
+		c.ledger.guess(now, c.kernel.Unread()+longestPipeline)
 	}
 	switch {
 	case !b.open && c.watch.Pulse(now).Unnoticed(now) < now:
@@ -152,12 +171,9 @@ func (c *Conn) noteInput(n int, filled, unattended bool) {
 }
 
 // firstArrival returns the earliest time at which a burst can have begun to arrive, if it is first read now.
-func (c *Conn) firstArrival(now time.Duration, unattended bool) time.Duration {
-	if now < c.stale {
-		return lease.Past
-	}
+func (c *Conn) firstArrival(now time.Duration) time.Duration {
 	earliest := c.empty
-	if !unattended {
+	if !c.unattended {
 		earliest = max(earliest, min(c.watch.Pulse(now).Unnoticed(now), now-c.delay))
 	}
 	if now-earliest <= precision {
@@ -194,6 +210,22 @@ func (c *Conn) awaitMore() bool {
 	time.Sleep(wait + min(4*trip, maxJitter))
 	return c.kernel.Unread() > before
 }
+
+// awaitWriter is awaitMore for a Unix socket. There it is the client's process that keeps the rest, and must run to send it.
+func (c *Conn) awaitWriter() bool {
+	if _, local := c.Conn.(*net.UnixConn); !local || c.burst.bytes-c.burst.drained < windowFull {
+		return false
+	}
+	c.burst.drained = c.burst.bytes
+	c.BeforeWait()
+	for began := Now(); c.kernel.Unread() == 0 && Now()-began < maxJitter; {
+		time.Sleep(time.Millisecond)
+	}
+	return c.kernel.Unread() > 0
+}
+
+// Pending reports whether input waits to be read.
+func (c *Conn) Pending() bool { return c.kernel.Unread() > 0 }
 
 // MayWait reports whether [Conn.Lease] may take a round trip to the client.
 func (c *Conn) MayWait() bool { return c.longWait != longWait{} }

@@ -161,3 +161,72 @@ func (w *Watch) Late(l lease.Lease) bool {
 	now := Now()
 	return l.Held() && l.Deadline(now, w.Contact(now)) < now
 }
+
+func TestAReadThatFailsGivesInputNoNewDate(t *testing.T) {
+	for name, failsFirst := range map[string]bool{"before the input": true, "after the input": false} {
+		t.Run(name, func(t *testing.T) {
+			client, accept := connect(t, "tcp")
+			c := accept()
+			fail := func() {
+				c.SetReadDeadline(time.Now())
+				c.Read(make([]byte, 1))
+				c.SetReadDeadline(time.Time{})
+			}
+			if failsFirst {
+				fail()
+			}
+			io.WriteString(client, "a")
+			sent := Now()
+			time.Sleep(overBound)
+			if !failsFirst {
+				fail()
+			}
+			if l := next(t, c, 10); l.Sent > sent+lease.Bound/2 {
+				t.Fatalf("input from %v is dated %v", sent, l.Sent)
+			}
+		})
+	}
+}
+
+func TestInputThatWaitsUnreadIsTimedFromItsOwnArrival(t *testing.T) {
+	for _, network := range []string{"tcp", "unix"} {
+		t.Run(network, func(t *testing.T) {
+			client, accept := connect(t, network)
+			c := accept()
+			c.Timed = true
+			var times [3][2]time.Duration
+			for i := range times {
+				times[i][0] = Now()
+				c.Look()
+				io.WriteString(client, "a")
+				times[i][1] = Now()
+				for c.kernel.Unread() <= i || Now() < times[i][1]+lease.Beat {
+					time.Sleep(precision)
+				}
+			}
+			for _, sent := range times {
+				if next(t, c, 10); c.Came() < sent[0] || c.Came() > sent[1] {
+					t.Fatalf("input from %v is timed from %v", sent, c.Came())
+				}
+			}
+		})
+	}
+}
+
+func TestABulkLoadIsTimedFromWhenItsLastMegabyteBegan(t *testing.T) {
+	client, accept := connect(t, "tcp")
+	c := accept()
+	c.Timed = true
+	chunk := make([]byte, 16<<10)
+	client.Write(chunk)
+	next(t, c, 1)
+	time.Sleep(2 * lease.Beat)
+	resumed := Now()
+	for range 2 * longestPipeline / len(chunk) {
+		client.Write(chunk)
+		next(t, c, len(chunk))
+	}
+	if c.Came() < resumed {
+		t.Fatal("a healthy cluster would refuse the rest of this load")
+	}
+}

@@ -8,7 +8,7 @@ import (
 )
 
 // An Inspector asks the kernel about a connection's input, from any goroutine. Only
-// Linux answers. Elsewhere, and for a connection that is no socket, all results are zero.
+// Linux answers, and macOS for Unread. Elsewhere, and for a connection that is no socket, all results are zero.
 type Inspector struct{ raw syscall.RawConn }
 
 // Inspect returns an Inspector for c.

@@ -6,3 +6,8 @@ func undelivered(fd uintptr) int {
 	n, _ := unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_NWRITE)
 	return n
 }
+
+func unread(fd uintptr) int {
+	n, _ := unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_NREAD)
+	return n
+}

@@ -3,3 +3,5 @@
 package socket
 
 func undelivered(uintptr) int { return 0 }
+
+func unread(uintptr) int { return 0 }

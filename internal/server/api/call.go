@@ -37,7 +37,8 @@ type call struct {
 	weight        int           // in its connection's backlog
 	load          int32         // in its group's, on a tagged connection
 	work          int32         // as charged to its credit
-	came          time.Duration // see delay
+	came          time.Duration // at a proxy, the earliest that its command can have come
+	block         time.Duration // for which it has asked to wait
 	began         time.Duration // when it was last run
 	kept          int           // bytes that its form keeps
 	overcommitted int64         // see overcommit
@@ -99,11 +100,16 @@ func (k *call) begin(batch []*request.Request) []*request.Request {
 	for i := range k.reqs {
 		r := &k.reqs[i]
 		r.Owner, r.Items, r.Refused, r.Skipped = owner, r.Items[:0], false, false
-		r.Source, r.Slot, r.Waited = k.pipeline.id, int16(k.slot), k.pipeline.delay.of(k)
+		r.Source, r.Slot, r.Waited = k.pipeline.id, int16(k.slot), k.waited()
 		k.pipeline.usedGroups.add(r.Group)
 		batch = append(batch, r)
 	}
 	return batch
+}
+
+// waited returns how much of a proxy's timeout k has used up.
+func (k *call) waited() time.Duration {
+	return max(k.pipeline.now-max(k.came, k.pipeline.blockedUntil), 0)
 }
 
 // dismiss finishes k without running it.
@@ -138,7 +144,7 @@ func (p *pipeline) newCall(size int, f form) *call {
 		k.buf, k.one[0].Items = nil, nil
 	}
 	k.pipeline, k.class, k.form, k.slot, k.reqs = p, class, f, noSlot, k.one[:]
-	k.came = p.delay.came
+	k.came = p.came
 	return k
 }
 

@@ -63,6 +63,8 @@ type follower struct {
 	page      command.Page // its cursor moves on over changes of other tags
 	limit     int          // of its answer
 	block     time.Duration
+	waited    time.Duration   // before it began; that counts against its first read
+	inputOver <-chan struct{} // ends the block, since the reader has most likely gone
 }
 
 // CHANGES key cursor [COUNT n] [BLOCK ms] [GROUP]
@@ -89,7 +91,8 @@ func changes(c *conn, args [][]byte) error {
 
 	c.barrier()
 	k := c.newPageCall(f.group, command.NewPage(nil, command.Changes, f.page), room, f.form)
-	k.state, f.limit = running, k.reserve
+	k.state, k.block = running, f.block
+	f.limit, f.waited, f.inputOver = k.reserve, k.waited(), c.inputOver
 	c.admit(k)
 	go func() {
 		// If the first change is too large, the pipeline finds room and runs the query once more.
@@ -156,22 +159,25 @@ func (f *follower) run() (page feed.Page, served bool) {
 		if f.block > 0 && served && page.Valid() && page.Status() == feed.Complete {
 			f.server.tails.start(f.server, f.group, page.Next())
 		}
-		if !served || isAnswer(page) || !time.Now().Before(end) || f.server.stopping.Load() {
+		if !served || isAnswer(page) || !time.Now().Before(end) || f.mustEnd() {
 			return page, served
 		}
 	}
 }
 
+func (f *follower) mustEnd() bool { return f.server.stopping.Load() || isClosed(f.inputOver) }
+
 // readReplica reads on until it finds a change, or the end of the feed.
 func (f *follower) readReplica() (page feed.Page, served bool) {
 	for began := time.Now(); ; {
-		page, served = f.server.readFeed(f.group, f.page, f.limit)
+		page, served = f.server.readFeed(f.group, f.page, f.limit, f.waited)
+		f.waited = 0
 		f.server.feedShare.pay(pageTime+searchTime(feed.Start(f.page), page), replicaWeight)
 		if !served || isAnswer(page) {
 			return page, served
 		}
 		f.moveTo(page.Next())
-		if page.Status() == feed.Complete || time.Since(began) > fetchTimeout || f.server.stopping.Load() {
+		if page.Status() == feed.Complete || time.Since(began) > fetchTimeout || f.mustEnd() {
 			return page, page.Status() != feed.Fetching // an empty page would say that the reader has missed nothing
 		}
 		if page.Status() == feed.Fetching {
@@ -181,9 +187,9 @@ func (f *follower) readReplica() (page feed.Page, served bool) {
 }
 
 // readFeed makes one linearizable read of a group's feed.
-func (s *Server) readFeed(g cluster.GroupID, p command.Page, limit int) (page feed.Page, served bool) {
+func (s *Server) readFeed(g cluster.GroupID, p command.Page, limit int, waited time.Duration) (page feed.Page, served bool) {
 	done := make(awaited, 1)
-	r := &request.Request{Kind: request.Read, Group: g, Slot: noSlot, Owner: done, Query: command.NewPage(nil, command.Changes, p)}
+	r := &request.Request{Kind: request.Read, Group: g, Slot: noSlot, Waited: waited, Owner: done, Query: command.NewPage(nil, command.Changes, p)}
 	r.Query.SetLimit(limit)
 	s.backend.Submit([]*request.Request{r})
 	<-done

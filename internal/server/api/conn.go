@@ -40,7 +40,7 @@ func newConn(s *Server, sock net.Conn) *conn {
 			env: &s.pipelineEnv, id: s.lastID.Add(1), slots: newSlotOrder(), guess: minGuess,
 			account: account{budget: &s.budget}, intake: intake{gate: &s.gate},
 		},
-		wire: wire{sock: socket.Wrap(sock), mu: workMutex{cores: &s.cores}, wakeReader: make(signal, 1)},
+		wire: wire{sock: socket.Wrap(sock), mu: workMutex{cores: &s.cores}, wakeReader: make(signal, 1), inputOver: make(chan struct{})},
 	}
 	c.encoder, c.peer = &c.mu, &c.session
 
@@ -89,7 +89,6 @@ func (c *conn) start(k *call) {
 		c.run(round{head: k, n: 1})
 	} else if !c.slots.hasRoom() {
 		c.await(c.slots.hasRoom)
-		c.quit = c.quit || c.server.stopping.Load() // the rest is as good as unread
 	}
 }
 
@@ -165,6 +164,7 @@ func (c *conn) await(done func() bool) {
 		c.inputWaits = c.lookahead.full()
 		if long {
 			long = false
+			c.arrivals.Look()
 			c.noteHangUp()
 		}
 	}

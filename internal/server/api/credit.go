@@ -49,7 +49,6 @@ func (c *conn) awaitCredit(k *call) bool {
 		in.waitingSince = cmp.Or(in.waitingSince, began)
 		c.await(decided)
 		c.server.gate.paused.Add(int64(c.now - began))
-		c.quit = c.quit || c.server.stopping.Load() // the rest is as good as unread
 	}
 	if !free && next == take {
 		k.work = int32(len(k.reqs) * r.Cost())

@@ -25,6 +25,9 @@ const (
 
 // noteEnd puts c among the ended connections, if it is owed anything. The caller holds c's mutex.
 func (c *conn) noteEnd() {
+	if !isClosed(c.inputOver) {
+		close(c.inputOver)
+	}
 	s := c.server
 	if c.calls == 0 && c.out.unsent() == 0 || s.stopping.Load() {
 		return
@@ -47,8 +50,17 @@ func (c *conn) noteEnd() {
 // noteHangUp is for a reader that waits, and so cannot come to the end of its input.
 // The socket of a broken connection is closed, and the kernel can no longer be asked about it.
 func (c *conn) noteHangUp() {
-	if tcp, ok := c.rawSock.(*socket.Conn); c.broken || ok && tcp.InputEnded() {
+	if c.broken || socket.Inspect(c.rawSock).Peer() > socket.Open {
 		c.noteEnd()
+	}
+}
+
+func isClosed(ch <-chan struct{}) bool {
+	select {
+	case <-ch:
+		return true
+	default:
+		return false
 	}
 }
 

@@ -50,8 +50,12 @@ type pipeline struct {
 	headAt        int64 // the replies before the head of the queue are sent when out.sent has come to this
 	fetchingAside int64 // bytes that tagged calls are fetching, which have left the queue
 
+	came         time.Duration // the date of the input that is being executed
+	blockedUntil time.Duration // the client has asked to wait until then, so no timeout counts from earlier
+	repliedAt    time.Duration // when the socket last took replies
+	wrotePlainly bool          // it has begun a write that would run again if it were resent
+
 	intake    intake
-	delay     delay
 	account   account
 	guess     guess
 	loads     []groupLoad // if tagged
@@ -218,7 +222,9 @@ func (p *pipeline) collect(k *call) {
 		return
 	}
 	p.logIfSlow(k)
-	p.delay.noteEnd(k, p.now)
+	if k.block > 0 {
+		p.blockedUntil = min(p.now, p.now-k.waited()+k.block)
+	}
 	if k.work > 0 && !k.request().Skipped {
 		p.releaseCredit(k)
 	}

@@ -98,11 +98,12 @@ type Server struct {
 	self     cluster.NodeID
 	latest   atomic.Pointer[cluster.Map]
 
-	stopping atomic.Bool
-	ctx      context.Context // ends with Shutdown
-	cancel   context.CancelFunc
-	running  sync.WaitGroup // connections
-	watching sync.Once      // for stalls
+	stopping     atomic.Bool
+	patientUntil time.Duration   // of the uptime; set before stopping. See stop.go
+	ctx          context.Context // ends with Shutdown
+	cancel       context.CancelFunc
+	running      sync.WaitGroup // connections
+	watching     sync.Once      // for stalls
 
 	mu        sync.Mutex
 	listeners []net.Listener
@@ -230,14 +231,18 @@ func (s *Server) eachConn(visit func(*conn)) {
 	}
 }
 
-// Shutdown stops accepting and reading, answers every command that has been
-// read, and closes the connections. The Backend must go on working meanwhile.
+// Shutdown stops accepting, answers every command that has begun, refuses
+// those that follow, and closes the connections. The Backend must go on working meanwhile.
 // Halfway to ctx's deadline, commands that still wait for their turn are answered
 // with an error, so that they cannot cost those that were executed their replies.
 // If ctx ends first, Shutdown closes the connections and returns ctx's error.
 func (s *Server) Shutdown(ctx context.Context) error {
 	defer s.cancel()
 	s.unlessStopping(func() {
+		s.patientUntil = s.uptime() + busyClient
+		if deadline, ok := ctx.Deadline(); ok {
+			s.patientUntil = deadline.Sub(s.started) - linger - 2*recheckEvery
+		}
 		s.stopping.Store(true)
 		for _, l := range s.listeners {
 			l.Close()

@@ -28,9 +28,11 @@ func TestShutdownAnswersAllThatWasExecuted(t *testing.T) {
 	}
 
 	r.stall("a", false)
-	answered := 0
+	answered, refused := 0, false
 	for reply := busy.receive(); reply != hungUp; reply = busy.receive() {
-		if answered++; reply != fmt.Sprint(answered) {
+		if reply == "-"+string(errStopping) {
+			refused = true
+		} else if answered++; refused || reply != fmt.Sprint(answered) {
 			t.Fatalf("reply %d is %s", answered, reply)
 		}
 	}

@@ -94,6 +94,8 @@ func (ts *tails) await(f *follower, end time.Time, known bool) feed.Page {
 		case <-woken:
 		case <-timeout.C:
 			over = true
+		case <-f.inputOver:
+			over = true
 		}
 	}
 }
@@ -139,7 +141,7 @@ func (ts *tails) fill(t *tail, s *Server, g cluster.GroupID) {
 	unseen := 0 // bytes since all readers were woken
 	for checked := time.Now(); !s.stopping.Load(); {
 		head := t.copy.Head()
-		page, served := s.readFeed(g, command.Page{WholeGroup: true, Count: maxChanges, Cursor: head.Index, Skip: head.Skip}, largeReply)
+		page, served := s.readFeed(g, command.Page{WholeGroup: true, Count: maxChanges, Cursor: head.Index, Skip: head.Skip}, largeReply, 0)
 		if !served || !page.Valid() || page.Status() == feed.Trimmed {
 			return
 		}

@@ -35,8 +35,9 @@ type wire struct {
 	mu         workMutex
 	reading    *reactor.Task // the reader
 	writing    *reactor.Task
-	polled     *socket.Conn // rawSock, if the loops watch it. If not, both tasks may block as they like
-	wakeReader signal       // while it waits within a command
+	polled     *socket.Conn  // rawSock, if the loops watch it. If not, both tasks may block as they like
+	wakeReader signal        // while it waits within a command
+	inputOver  chan struct{} // closed once the client is known to send no more
 
 	// Other goroutines set these, and then wake the connection's own.
 	givenUp   atomic.Bool // see ended.go
@@ -95,8 +96,8 @@ func (w *wire) offerWithCore(piece []byte, whole int) (sent int) {
 }
 
 // hangUp closes the connection. Closing a socket that has unread input resets
-// it, which can destroy replies on their way, so the client closes first.
-func (w *wire) hangUp() {
+// it, which can destroy replies on their way, so the client closes first. It has at least until patience ends.
+func (w *wire) hangUp(patience time.Time) {
 	defer w.sock.Close()
 	w.makeReadsWait(true)
 	if half, ok := w.sock.(interface{ CloseWrite() error }); !ok || half.CloseWrite() != nil {
@@ -104,7 +105,7 @@ func (w *wire) hangUp() {
 	}
 	left, moved := w.undelivered(), time.Now()
 	for time.Since(moved) < maxLinger {
-		w.sock.SetReadDeadline(time.Now().Add(linger))
+		w.sock.SetReadDeadline(time.Now().Add(max(linger, time.Until(patience))))
 		_, err := io.Copy(io.Discard, w.sock)
 		now := w.undelivered()
 		if !errors.Is(err, os.ErrDeadlineExceeded) || now == 0 {

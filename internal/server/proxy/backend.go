@@ -8,7 +8,6 @@ package proxy
 
 import (
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
@@ -30,16 +29,22 @@ type upstream struct {
 	leases  *leases
 	dates   *dates
 	counts  *counts
-	failing []atomic.Bool // by group: its last request got no answer from a leader
 }
 
-// spent returns how much of its timeout r has used up. It keeps enough to be served, unless its own group is failing.
-func (up *upstream) spent(r *request.Request) time.Duration {
-	if r.Waited == 0 || up.failing[r.Group].Load() {
-		return r.Waited
+// deadline returns when a batch must end, if it begins now and its first command came at that time.
+//
+// A command has one timeout, from when it came, whatever it has waited for. Otherwise those of a pipeline would add
+// up, until its library sent it all again. What begins at all gets a grace, lest a healthy group's write end as
+// unknown. And a command may begin a grace late, so that it is served behind one that has timed out.
+func (up *upstream) deadline(came, now time.Duration) time.Duration {
+	due := came + up.timeout
+	if now >= due+up.grace() {
+		return due
 	}
-	return min(r.Waited, up.timeout*9/10)
+	return max(due, now+up.grace())
 }
+
+func (up *upstream) grace() time.Duration { return up.timeout / 16 }
 
 // Map has no news to give, since a proxy has no tagged connections.
 func (b *backend) Map() (*cluster.Map, <-chan struct{}) { return b.upstream.engine.Map(), nil }
@@ -56,7 +61,7 @@ func (b *backend) Submit(reqs []*request.Request) {
 			parts = reqs[i : i+1]
 		}
 		for _, r := range parts {
-			r.Came = now - up.spent(r)
+			r.Came = now - r.Waited
 			switch {
 			case r.Kind == request.Withdraw: // leases end a lost client's plain writes, and the timeout all else
 				r.Owner.Finished(r)

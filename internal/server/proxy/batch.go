@@ -150,12 +150,12 @@ func (b *batch) endSingle(report engine.Report, body []byte) {
 		b.finishRead(r, committed, body)
 	case r.ID.IsZero() && report.Reason == outcome.Cancelled:
 		// A node has voided the proxy's own ID. Another is tried, if the write's lease allows.
-		b.line.done(0, false)
+		b.line.done(0)
 		return
 	default:
 		b.finishWrite(r, report, body)
 	}
-	b.line.done(1, committed)
+	b.line.done(1)
 }
 
 // finishRead gives r its items, which come in pieces, unless they are over its limit.
@@ -197,8 +197,5 @@ func (b *batch) finishWrite(r *request.Request, report engine.Report, response [
 
 func (b *batch) finish(r *request.Request) {
 	b.up.counts.add(r)
-	if failing := &b.up.failing[b.group]; failing.Load() != r.Unserved() {
-		failing.Store(r.Unserved())
-	}
 	r.Owner.Finished(r)
 }

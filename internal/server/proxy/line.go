@@ -23,9 +23,8 @@ type line struct {
 	first [1]*request.Request // the queue's memory, for most lines
 	batch batch
 
-	most    int           // requests in the next batch
-	recalls int           // so many at the front are parts of a sequence that was performed, and whose transcript is lost
-	moved   time.Duration // when a batch last committed, by the engine's clock
+	most    int // requests in the next batch
+	recalls int // so many at the front are parts of a sequence that was performed, and whose transcript is lost
 }
 
 // newLine returns a line that is not in the table yet. The lock is held.
@@ -66,8 +65,7 @@ func (l *line) sendNext(now time.Duration) {
 	b.reqs = append(b.reqs[:0], l.queue[:together(l.queue, l.most)]...)
 	l.table.mu.Unlock()
 
-	// The time in a line that moves does not count, or a long pipeline would run out of it.
-	b.deadline = max(b.reqs[0].Came, l.moved) + b.up.timeout
+	b.deadline = b.up.deadline(b.reqs[0].Came, now)
 	if recall {
 		b.recall()
 	} else {
@@ -77,7 +75,7 @@ func (l *line) sendNext(now time.Duration) {
 
 // done is told that the batch has ended, and has finished its first n requests. Whatever
 // stopped it there may stop the next one too, so that has a single request, and later ones grow again.
-func (l *line) done(n int, committed bool) {
+func (l *line) done(n int) {
 	t := l.table
 	t.mu.Lock()
 	l.queue = l.queue[n:]
@@ -87,9 +85,6 @@ func (l *line) done(n int, committed bool) {
 		return
 	}
 	now := l.batch.up.engine.Now()
-	if committed {
-		l.moved = now
-	}
 	l.most = min(2*l.most, maxParts)
 	if n < len(l.batch.reqs) {
 		l.most = 1

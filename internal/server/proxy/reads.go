@@ -49,7 +49,7 @@ func countKeys(q command.Query) (values, facts int) {
 func (b *batch) endReads(report engine.Report, items []byte) {
 	served := report.Status == outcome.Committed
 	if served && len(items) == 0 { // together they are too large
-		b.line.done(0, true)
+		b.line.done(0)
 		return
 	}
 	all := 0
@@ -65,7 +65,7 @@ func (b *batch) endReads(report engine.Report, items []byte) {
 		second, factItems = factItems.Cut(facts)
 		b.finishRead(r, served, first, second)
 	}
-	b.line.done(len(b.reqs), served)
+	b.line.done(len(b.reqs))
 }
 
 // A splitRead owns a read for each slot of one that names several.

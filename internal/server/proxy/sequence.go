@@ -15,11 +15,11 @@ func (b *batch) endSequence(report engine.Report, transcript []byte) {
 	switch {
 	case report.Status == outcome.NotApplied || report.Status == outcome.Ahead && report.Unapplied:
 		// That is no answer for a part: it has a lease of its own, or an ID that others may have sent.
-		b.line.done(0, false)
+		b.line.done(0)
 	case report.Status != outcome.Committed:
 		b.abandon(report.ID)
 	case len(transcript) == 0 && report.Result.N > 0: // as in the answer to FATE, which has little room
-		b.sequence, b.deadline = report.Outcome, b.up.engine.Now()+b.up.timeout
+		b.sequence, b.deadline = report.Outcome, max(b.deadline, b.up.engine.Now()+b.up.grace())
 		b.send(b.up.engine.Now(), lookUp(report.ID, request.Sequence(b.reqs).ResponseRoom), (*batch).answerParts)
 	default:
 		b.sequence = report.Outcome
@@ -42,7 +42,7 @@ func (b *batch) abandon(sequence outcome.ID) {
 		id := cmp.Or(part.ID, command.PartID(sequence, i))
 		b.finishWrite(part, engine.Report{ID: id, Outcome: outcome.Outcome{Status: outcome.Unknown}}, nil)
 	}
-	b.line.done(len(b.reqs), false)
+	b.line.done(len(b.reqs))
 }
 
 // answerParts finishes the parts that a sequence has performed. Without a transcript, it has the line recall them.
@@ -55,7 +55,7 @@ func (b *batch) answerParts(report engine.Report, transcript []byte) {
 	}
 	if len(rest) == 0 {
 		b.line.recalls = len(performed)
-		b.line.done(0, true)
+		b.line.done(0)
 		return
 	}
 	request.GiveResponses(performed, rest)
@@ -69,7 +69,7 @@ func (b *batch) answerParts(report engine.Report, transcript []byte) {
 		items, rest = rest.CutItems()
 		b.finishRead(part, true, items)
 	}
-	b.line.done(len(performed), true)
+	b.line.done(len(performed))
 }
 
 // recall finishes one part whose answer was lost with its transcript. The table of outcomes
@@ -78,7 +78,7 @@ func (b *batch) recall() {
 	part := b.reqs[0]
 	if part.Kind == request.Read {
 		b.finishRead(part, false)
-		b.line.done(1, false)
+		b.line.done(1)
 		return
 	}
 	b.send(b.up.engine.Now(), lookUp(part.ID, 0), func(b *batch, report engine.Report, _ []byte) {

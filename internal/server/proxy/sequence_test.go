@@ -8,7 +8,6 @@ import (
 	"net"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -182,5 +181,5 @@ func startBackend(t *testing.T, n *moodyNode) *backend {
 		t.Fatal(err)
 	}
 	t.Cleanup(e.Close)
-	return &backend{upstream: upstream{engine: e, timeout: time.Minute, dates: readDates(e, time.Minute), counts: new(counts), failing: make([]atomic.Bool, e.Groups())}}
+	return &backend{upstream: upstream{engine: e, timeout: time.Minute, dates: readDates(e, time.Minute), counts: new(counts)}}
 }

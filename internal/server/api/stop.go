@@ -1,0 +1,40 @@
+package api
+
+import "time"
+
+// A library that loses its connection sends its whole pipeline again, also the part that was answered. So
+// a server that stops must not leave in the middle of a pipeline with plain writes, nor before the client has read its replies.
+// Neither can be seen for certain. It allows time for both, unless the client closes first.
+
+const (
+	// restOfPipeline is for how long a connection is still read, and refused, once it has no input left.
+	restOfPipeline = time.Second
+
+	// busyClient is for how long after a reply a client may have yet to read it.
+	busyClient = 5 * time.Second
+)
+
+// mayResendUntil returns until when a stopping server must reckon that the end of c makes its client repeat a write.
+func (c *conn) mayResendUntil() time.Time {
+	if !c.wrotePlainly || !c.server.stopping.Load() {
+		return time.Time{}
+	}
+	last := c.repliedAt
+	if c.calls > 0 || c.out.unsent() > 0 {
+		last = c.server.uptime()
+	}
+	return c.server.started.Add(min(last+busyClient, c.server.patientUntil))
+}
+
+// readsOn reports whether to read once more, though the server is stopping. That read will not wait for long.
+func (r *reader) readsOn() bool {
+	r.mu.lockFor(r.reading)
+	defer r.mu.Unlock()
+	now := time.Now()
+	unfinished := len(r.input) > 0 || !r.lookahead.empty() || r.arrivals.Pending()
+	if r.caughtUp.IsZero() && !unfinished {
+		r.caughtUp = now
+	}
+	r.sock.SetReadDeadline(now.Add(recheckEvery))
+	return now.Before(r.mayResendUntil()) && (unfinished || r.calls > 0 || now.Sub(r.caughtUp) < restOfPipeline)
+}

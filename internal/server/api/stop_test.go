@@ -1,0 +1,48 @@
+package api
+
+import (
+	"testing"
+	"time"
+)
+
+func TestAStopAnswersTheRestOfAPipeline(t *testing.T) {
+	const writes = 5000
+	r := start(t, func(s *Server) { s.budget.perConn = 1 << 20 })
+	r.stall("a", true)
+	c := r.dial()
+	c.flood(times(writes, "INCR a")...)
+	r.waitFull(1)
+	go r.Shutdown(t.Context())
+	eventually(t, "the server is stopping", r.stopping.Load)
+	r.stall("a", false)
+	answered := 0
+	for i := range writes {
+		if reply := c.receive(); reply == hungUp {
+			t.Fatalf("the connection ended after %d replies of %d, so a library would send all again", i, writes)
+		} else if reply != "-"+string(errStopping) {
+			answered++
+		}
+	}
+	c.want(hungUp)
+	if executed := r.get(&r.executed); answered != executed || answered == writes {
+		t.Errorf("%d answered, %d executed", answered, executed)
+	}
+}
+
+// Node.js writes before it reads, and drops the unread replies if that fails.
+func TestAStopDoesNotResetAClientThatIsBusy(t *testing.T) {
+	r := start(t)
+	c := r.dial()
+	began := time.Now()
+	c.send("INCR a")
+	r.waitSubmitted(1)
+	go r.Shutdown(t.Context())
+	time.Sleep(restOfPipeline + 3*linger)
+	for range 2 {
+		if _, err := c.Write(encode("GET a")); err != nil && time.Since(began) < busyClient {
+			t.Fatal(err)
+		}
+		time.Sleep(recheckEvery)
+	}
+	c.want("1")
+}
