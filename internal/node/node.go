@@ -20,6 +20,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/core/feed"
 	"github.com/tallyhoe/verdict/internal/core/kv"
+	"github.com/tallyhoe/verdict/internal/core/quota"
 	"github.com/tallyhoe/verdict/internal/core/world"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/request"
@@ -101,6 +102,7 @@ type Node struct {
 	retiring atomic.Bool
 	fetches  atomic.Int32 // see [world.World.Fetches]
 	restEnds atomic.Int64
+	heavy    *quota.Pool
 	feeds    feed.Budget
 	open     sync.WaitGroup // shards
 	running  sync.WaitGroup // tasks beside them
@@ -118,6 +120,7 @@ func Start(cfg Config, m *cluster.Map, st *store.Store, saved []store.Replica, t
 	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
 
 	n := &Node{cfg: cfg, store: st, peers: tr, loops: reactor.Shared(), replaced: make(chan struct{})}
+	n.heavy = quota.NewPool(new(sync.Mutex))
 	n.feeds = feed.Budget{Size: cmp.Or(cfg.FeedSize, DefaultFeedSize), Feeds: len(m.Groups), Used: new(atomic.Int64)}
 	n.mapCache.set(m)
 	groups := make([][]cluster.GroupID, min(shardsPerProcessor*(runtime.GOMAXPROCS(0)-1)+1, maxShards, len(m.Groups)))

@@ -23,18 +23,20 @@ type Evaluator struct {
 // Run evaluates a valid Txn, General, Multi or Watch. A write that fails has no effects. What Run returns
 // may point into w but not into the view, and is good until the Evaluator is used again.
 func (e *Evaluator) Run(view kv.View, w command.Write) (effect.List, value.Value) {
-	return e.run(view, w, false)
+	return e.run(view, w, nil)
 }
 
 // RunWithinLimit is Run, but w fails past [MaxWork] also in an entry whose level has no such limit.
-func (e *Evaluator) RunWithinLimit(view kv.View, w command.Write) (effect.List, value.Value) {
-	return e.run(view, w, true)
+// Once w has kept 2 MiB more than its own size, mayGoOn is asked. If it says no, w is stopped, and that reply must not be used.
+func (e *Evaluator) RunWithinLimit(view kv.View, w command.Write, mayGoOn func() bool) (effect.List, value.Value) {
+	return e.run(view, w, mayGoOn)
 }
 
-func (e *Evaluator) run(view kv.View, w command.Write, limited bool) (effect.List, value.Value) {
+func (e *Evaluator) run(view kv.View, w command.Write, mayGoOn func() bool) (effect.List, value.Value) {
 	t := &e.tx
 	t.begin(view, 0)
-	t.limited = limited || t.rules.Level >= cluster.MeterLevel
+	t.mayGoOn, t.askAt = mayGoOn, WorkOfBytes(len(w)+2*command.MaxValue)
+	t.limited = mayGoOn != nil || t.rules.Level >= cluster.MeterLevel
 	var v value.Value
 	switch w.Kind() {
 	case command.Multi:
@@ -74,7 +76,7 @@ func (e *Evaluator) Fits(view kv.View, effects effect.List) bool {
 }
 
 // LetGo drops what still points into the last writes, so that their memory can be freed.
-func (e *Evaluator) LetGo() { e.tx.draft, e.tx.words = draft{}, nil }
+func (e *Evaluator) LetGo() { e.tx.draft, e.tx.words, e.tx.fetched, e.reply = draft{}, nil, nil, nil }
 
 var errReplyTooLarge = value.ErrorOf("ERR reply too large: the limit for a write is 4 MiB, and nothing was changed")
 

@@ -23,23 +23,35 @@ type meter struct {
 	work    int64
 	limited bool
 	replied int // bytes, which have a limit of their own
+
+	mayGoOn func() bool // is asked once, when the work passes askAt
+	askAt   int64
+	refused bool
 }
 
-func (m *meter) charge(work int) { m.work += int64(work) }
+func (m *meter) charge(work int) {
+	m.work += int64(work)
+	if m.work > m.askAt && m.mayGoOn != nil {
+		m.refused, m.mayGoOn = !m.mayGoOn(), nil
+	}
+}
 
 func (m *meter) exceeded() bool { return m.work > MaxWork }
 
 // stopped reports whether the write has failed, so that nothing that it yields from now on counts.
-func (m *meter) stopped() bool { return m.limited && m.exceeded() }
+func (m *meter) stopped() bool { return m.limited && m.exceeded() || m.refused }
 
 // Work returns that of the last Run, with the keeping of its reply.
-func (e *Evaluator) Work() int64 { return e.tx.work + keptWork*int64(e.tx.replied) }
+func (e *Evaluator) Work() int64 { return e.tx.work + WorkOfBytes(e.tx.replied) }
 
 // Exceeded reports whether the last Run went past [MaxWork].
 func (e *Evaluator) Exceeded() bool { return e.tx.exceeded() }
 
 // Abridged reports whether the effects of the last Run lack values that later ones overwrite. They still leave the right state.
 func (e *Evaluator) Abridged() bool { return e.tx.abridged }
+
+// WorkOfBytes returns the work of keeping so many bytes.
+func WorkOfBytes(n int) int64 { return keptWork * int64(n) }
 
 // WorkOf returns the work of applying e, which leaves a value of that size. The feed copies all of that value.
 func WorkOf(e *effect.Effect, size int) int {
@@ -49,7 +61,7 @@ func WorkOf(e *effect.Effect, size int) int {
 // UnforeseenWork returns the work to allow for w where its keys are not known: that with the largest value in each.
 func UnforeseenWork(w command.Write) int64 {
 	const keepsValue = keptWork * command.MaxValue
-	work := keyWork + keptWork*int64(len(w))
+	work := keyWork + WorkOfBytes(len(w))
 	switch w.Kind() {
 	case command.General:
 		work += keepsValue

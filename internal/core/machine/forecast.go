@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/core/eval"
 	"github.com/tallyhoe/verdict/internal/core/kv"
+	"github.com/tallyhoe/verdict/internal/core/quota"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/effect"
@@ -36,8 +37,12 @@ type Forecast struct {
 
 	loads []load // of unapplied entries, in order
 	load  int64  // their sum
+	heavy int64  // likewise
+	share quota.Share
+	turn  turn // of the current entry
 
 	eval    eval.Evaluator
+	mayGoOn func() bool // takePool, allocated once
 	effects effect.List
 	room    int  // the least that the current entry's reads may yet yield
 	inParts bool // of a sequence
@@ -54,6 +59,7 @@ type Forecast struct {
 type load struct {
 	index uint64
 	work  int64
+	heavy int64 // the part of it that the size of its commands does not account for
 }
 
 // A command of 50 bytes can store a megabyte. A shortage of memory stops only the entries
@@ -73,7 +79,12 @@ const maxGrowth = 128
 // until m has applied it. If it does not enter the log, call Retract.
 func (f *Forecast) Decide(m *Machine, log Log, index uint64, e, buf Entry) (out Entry, writes int) {
 	f.work = Work{}
+	defer f.letGo(e)
 	f.catchUp(m, log, index-1)
+	f.turn = turn{}
+	if f.share.Waits() && !f.share.Admit(f.shared()) { // so that its write is not evaluated in vain again
+		return buf, 0
+	}
 	level := e.Stamp().Level
 	for _, w := range e.Writes() {
 		if f.mustWait(w, level) {
@@ -96,21 +107,28 @@ func (f *Forecast) Decide(m *Machine, log Log, index uint64, e, buf Entry) (out 
 			f.Resting, f.lastWasShort = true, false
 			return buf, 0
 		}
+		if f.turn.refused {
+			f.Retract()
+			return buf, 0
+		}
 		writes++
 	}
 	f.noteDoubt(index)
-	if len(e) >= largeEntry {
+	return out, writes
+}
+
+func (f *Forecast) letGo(e Entry) {
+	if len(e) >= largeEntry || f.work.large {
 		f.eval.LetGo()
 		f.effects = nil
 	}
-	return out, writes
 }
 
 // mustWait reports whether w is for a later entry.
 func (f *Forecast) mustWait(w command.Write, level cluster.Level) bool {
 	// Below that level no replica would stop such a transaction, so it is tried on the very state that it will meet.
 	alone := level < cluster.MeterLevel && w.Kind() == command.Multi && eval.UnforeseenWork(w) > maxLoad
-	return f.load > maxLoad || alone && f.load > 0 || f.mustRest(w)
+	return f.full() || alone && f.load > 0 || f.mustRest(w)
 }
 
 // appendWrite appends w to an entry as the log is to hold it. It leaves out a write that surely would not be executed, such as a resend.
@@ -127,7 +145,19 @@ func (f *Forecast) appendWrite(e Entry, id outcome.ID, w command.Write) Entry {
 }
 
 // Retract is told that the entry from Decide has not entered the log.
-func (f *Forecast) Retract() { f.built = false }
+func (f *Forecast) Retract() {
+	f.built, f.overlay = false, kv.Overlay{}
+	if last := len(f.loads) - 1; last >= 0 && f.loads[last].index == f.through {
+		f.dropLoad(last)
+	}
+}
+
+func (f *Forecast) dropLoad(i int) {
+	f.load -= f.loads[i].work
+	f.heavy -= f.loads[i].heavy
+	f.loads = slices.Delete(f.loads, i, i+1)
+	f.share.Hold(f.shared())
+}
 
 // Applied lets go of the entries up to index.
 func (f *Forecast) Applied(index uint64) {
@@ -135,8 +165,7 @@ func (f *Forecast) Applied(index uint64) {
 		f.overlay.Applied(index)
 	}
 	for len(f.loads) > 0 && f.loads[0].index <= index {
-		f.load -= f.loads[0].work
-		f.loads = slices.Delete(f.loads, 0, 1)
+		f.dropLoad(0)
 	}
 }
 
@@ -145,7 +174,7 @@ func (f *Forecast) catchUp(m *Machine, log Log, last uint64) {
 	applied := m.Applied.Index
 	if !f.built || f.through < applied || f.retry != 0 && f.retry <= applied {
 		f.overlay.Reset(m.KV)
-		f.built, f.through, f.retry, f.loads, f.load = true, applied, 0, nil, 0
+		f.built, f.through, f.retry, f.loads, f.load, f.heavy = true, applied, 0, nil, 0, 0
 	}
 	f.Applied(applied)
 	f.inLog = true
@@ -159,6 +188,7 @@ func (f *Forecast) catchUp(m *Machine, log Log, last uint64) {
 	}
 	f.through, f.inLog = last, false
 	f.noteDoubt(last)
+	f.share.Hold(f.shared())
 }
 
 func (f *Forecast) begin(index uint64, e Entry) {
@@ -206,7 +236,10 @@ func (f *Forecast) write(dst []byte, id outcome.ID, w command.Write, admitted bo
 func (f *Forecast) evaluate(dst []byte, id outcome.ID, w command.Write) (_ []byte, body int) {
 	o := &f.overlay
 	f.eval.SetID(id)
-	effects, reply := f.eval.RunWithinLimit(o, w)
+	if f.mayGoOn == nil {
+		f.mayGoOn = f.takePool
+	}
+	effects, reply := f.eval.RunWithinLimit(o, w, f.mayGoOn)
 	scripts := f.eval.Scripts()
 	if scripts.Steps() > 0 {
 		f.lastWasShort = !scripts.Long()
@@ -217,6 +250,7 @@ func (f *Forecast) evaluate(dst []byte, id outcome.ID, w command.Write) (_ []byt
 		work = max(work, eval.UnforeseenWork(w))
 	}
 	f.charge(work)
+	f.chargeNode(f.eval.Work() - eval.WorkOfBytes(len(w)+4*maxGrowth))
 
 	unstoppable := f.eval.Exceeded() && o.Rules().Level < cluster.MeterLevel // once it is in the log whole
 	mustBeCounted := f.inParts && scripts.Steps() > 0                        // every replica ends a sequence by its scripts' steps
@@ -273,7 +307,7 @@ func (f *Forecast) sequence(dst []byte, id outcome.ID, w command.Write) []byte {
 	for i, p := range w.Parts() {
 		partID := cmp.Or(p.ID, command.PartID(id, i))
 		mayStop := p.Write != nil && (partID == id || partID.AheadOf(o.Rules().Time) || lacksRoom(p.Write, f.room))
-		if !f.inLog && (mayStop || f.load > maxLoad) {
+		if !f.inLog && (mayStop || f.full()) {
 			break
 		}
 		if mayStop {

@@ -10,7 +10,8 @@ import (
 // Work is what writes have taken in this process, in the steps of a script.
 type Work struct {
 	Steps int
-	long  bool // that of some write was
+	long  bool // some write's scripts were
+	large bool // some write may have left much memory in the evaluator
 }
 
 // stepWork is what a script's step comes to in the units of [eval.MaxWork].
@@ -20,6 +21,7 @@ const stepWork = 1 << 10
 func (w *Work) add(e *eval.Evaluator) {
 	w.Steps += e.Scripts().Work() + int(e.Work()/stepWork)
 	w.long = w.long || e.Scripts().Long()
+	w.large = w.large || e.Work() >= eval.WorkOfBytes(largeEntry)
 }
 
 // A Pacer limits the processor time that a node gives to long scripts.
