@@ -11,9 +11,8 @@ That also holds for a write that the forecast takes for a resend, and for a sequ
 
 **Considered, and not built.** Only to guess that the watch holds. If it fails, a value that the transaction would have deleted stays, and every `COPY` of it that follows is free again. The test has that case.
 
-**Cost.** The forecast is unsure after a watch of an absent key, after a test of a negative version, and while outcomes have no room. A group then takes about 16 scripts, other general commands or transactions that read, in each round of replication.
-The compact writes, such as `SET`, `DEL`, `INCR`, `TXN` and those on pools, are not held back.
-With three nodes and one group on four cores, and 400 calls in flight, a script that tests a negative version fell from 58,000–61,000 a second to 13,500–14,400, in three alternating runs.
-`SET` and a plain script stayed within their spread, at 102,000 to 129,000. A forecast that followed watches and creations exactly would win that back.
+**Cost.** While the forecast is unsure, a group takes about 16 scripts, other general commands or transactions that read, in each round of replication. That was 14,000 scripts a second on four cores, against 59,000.
+The compact writes, such as `SET`, `DEL`, `INCR`, `TXN` and those on pools, are not held back. The forecast is unsure while outcomes have no room, and for a round after some rarer events.
+At first every watch of an absent key was such an event: see [meter-2](meter-2-a-watcher-held-up-other-clients-scripts.md).
 
 **Tests.** TestALeaderBoundsTheWorkThatItHasNotApplied in `internal/core/machine`.

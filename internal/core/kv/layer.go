@@ -17,10 +17,15 @@ type layer struct {
 	ids               []outcome.ID
 	keyIndex, idIndex index
 
-	names  []byte // the memory of the keys' names
-	last   uint64 // index
-	bytes  int    // of the values
-	copied int    // of those that it has taken from the State
+	names   []byte // the memory of the keys' names
+	last    uint64 // index
+	bytes   int    // of the values
+	copied  int    // of those that it has taken from the State
+	watched int    // bytes that its watches of absent keys are charged
+
+	// The first so many keys, by their buckets of creations. They are sorted in only when that is asked.
+	sorted   int
+	byBucket map[int][]int
 }
 
 type pendingKey struct {
@@ -40,7 +45,19 @@ func (l *layer) empty() {
 	l.idIndex.clear()
 	clear(l.keys)
 	l.keys, l.ids, l.names = l.keys[:0], l.ids[:0], l.names[:0]
-	l.last, l.bytes, l.copied = 0, 0, 0
+	l.last, l.bytes, l.copied, l.watched, l.sorted, l.byBucket = 0, 0, 0, 0, 0, nil
+}
+
+// changesBucket reports whether an entry after applied changes a key in that bucket of s's creations.
+func (l *layer) changesBucket(s *State, bucket int, applied uint64) bool {
+	if l.byBucket == nil {
+		l.byBucket = map[int][]int{}
+	}
+	for ; l.sorted < len(l.keys); l.sorted++ {
+		b, _ := s.LastCreation(l.keys[l.sorted].name)
+		l.byBucket[b] = append(l.byBucket[b], l.sorted)
+	}
+	return slices.ContainsFunc(l.byBucket[bucket], func(i int) bool { return l.keys[i].index > applied })
 }
 
 // prefetch asks for the indexes, if they are in use and as small as usual.

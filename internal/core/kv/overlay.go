@@ -112,7 +112,10 @@ func (o *Overlay) Do(e *effect.Effect) {
 	}
 	var k Key
 	switch e.Kind {
-	case effect.TakeToken, effect.WatchAbsent: // see AbsentSince
+	case effect.TakeToken:
+		return
+	case effect.WatchAbsent:
+		o.young.watched += absentOverhead + len(e.Key)
 		return
 	case effect.Put, effect.Delete:
 		if effect.Reserved(e.Key) {
@@ -135,13 +138,19 @@ func (o *Overlay) Do(e *effect.Effect) {
 
 var _ View = (*Overlay)(nil)
 
-// Get implements [View].
-func (o *Overlay) Get(key []byte) Key {
+// pending returns the last change to key. Its index is 0 if the layers have none.
+func (o *Overlay) pending(key []byte) pendingKey {
 	h := hashOf(key, o.state.outcomes.seed)
 	p := o.young.find(key, h)
 	if p == nil {
 		p = cmp.Or(o.old.find(key, h), &pendingKey{})
 	}
+	return *p
+}
+
+// Get implements [View].
+func (o *Overlay) Get(key []byte) Key {
+	p := o.pending(key)
 	if p.index <= o.applied {
 		return o.state.getAt(key, max(o.stopwatch, o.state.stopwatch))
 	}
@@ -160,15 +169,20 @@ func (o *Overlay) Rules() Rules { return o.rules }
 // ReopenedVersion implements [View].
 func (o *Overlay) ReopenedVersion() uint64 { return o.state.ReopenedVersion() }
 
-// LastCreation implements [View]. It gives up, and knows only what the State has applied.
+// LastCreation implements [View]. It knows only what the State has applied, and gives up if the entries may change that.
 func (o *Overlay) LastCreation(key []byte) (bucket int, version uint64) {
-	o.GiveUp()
-	return o.state.LastCreation(key)
+	bucket, version = o.state.LastCreation(key)
+	if o.Sure() && (o.young.changesBucket(o.state, bucket, o.applied) || o.old.changesBucket(o.state, bucket, o.applied)) {
+		o.GiveUp()
+	}
+	return bucket, version
 }
 
 // AbsentSince implements [View], like LastCreation.
 func (o *Overlay) AbsentSince(key []byte) uint64 {
-	o.GiveUp()
+	if o.pending(key).index > o.applied || !o.state.keys.absent.outlasts(key, max(o.floor, o.mark), o.young.watched+o.old.watched) {
+		o.GiveUp()
+	}
 	return o.state.AbsentSince(key)
 }
 
