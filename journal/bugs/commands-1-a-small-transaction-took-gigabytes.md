@@ -9,7 +9,7 @@
 
 **Fix.**
 
-- **One meter** (`eval/meter.go`) counts a write's work in bytes copied. A byte that takes new memory counts 32, each byte of a changed value 1 (the feed's copy), a key or an effect 1,024, and a float's digit 256.
+- **One meter** (`eval/meter.go`) counts a write's work in bytes copied. A byte that takes new memory counts 32, each byte of a changed value 1 (the feed's copy), a key or an effect 1,024, and a float's digit 256 [or more](meter-3-long-floats-in-many-groups-caused-elections.md).
   From level 10 a write fails at 2^30, with `ERR too much work`, and changes nothing. That is about 32 MiB stored, or 1,000 changes to a value of 1 MiB.
 - **The same meter ends entries and sequences.** A leader proposes no more while its unapplied entries hold half that much: see [data-2](data-2-a-sequence-ran-past-the-memory-limit.md) and [data-3](data-3-unforeseen-work-counted-as-free.md).
 - **`SETRANGE` has an effect that holds only its change,** `Patch`. A transaction copies the value once, and changes that copy in place. The log never holds this effect, so it needs no level.

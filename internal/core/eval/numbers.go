@@ -32,18 +32,27 @@ func (t *Tx) floatText(f *big.Float) []byte {
 		return []byte("0")
 	}
 	text := bytes.TrimSuffix(bytes.TrimRight(f.Append(nil, 'f', 17), "0"), []byte("."))
-	t.charge(digitWork * len(text))
+	t.chargeForDigits(len(text))
 	if string(text) == "-0" {
 		return text[1:]
 	}
 	return text
 }
 
+// chargeForDigits charges for one number. The time of long arithmetic grows with the square of its length.
+func (t *Tx) chargeForDigits(n int) { t.charge(n * (digitWork + n/4)) }
+
+// chargeForSum charges for the digits that the exponents of a and b stand for.
+func (t *Tx) chargeForSum(a, b *big.Float) {
+	x, y := a.MantExp(nil), b.MantExp(nil)
+	t.charge(digitWork * max(x, -x, y, -y) / 4)
+}
+
 // chargeForNumbers charges for reading k's value and the words as floats.
 func (t *Tx) chargeForNumbers(k kv.Key, words [][]byte) {
-	t.charge(digitWork * min(len(k.Value), syntax.MaxFloatText))
+	t.chargeForDigits(min(len(k.Value), syntax.MaxFloatText))
 	for _, word := range words {
-		t.charge(digitWork * min(len(word), syntax.MaxFloatText))
+		t.chargeForDigits(min(len(word), syntax.MaxFloatText))
 	}
 }
 
@@ -61,6 +70,7 @@ func incrByFloat(t *Tx, args [][]byte) value.Value {
 	case old.IsInf() || by.IsInf():
 		return errNotFinite
 	}
+	t.chargeForSum(old, by)
 	sum := old.Add(old, by)
 	if sum.MantExp(nil) > syntax.MaxExponent {
 		return errNotFinite
@@ -82,6 +92,7 @@ func incrEx(t *Tx, args [][]byte) value.Value {
 	if err != nil {
 		return failure(err)
 	}
+	t.chargeForSum(old, o.By)
 	sum, bound := new(big.Float).Add(old, o.By), o.Upper
 	if sum.Cmp(o.Lower) < 0 {
 		bound = o.Lower

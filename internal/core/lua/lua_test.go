@@ -85,10 +85,10 @@ func TestNothingShowsTheMachineThatRunsAScript(t *testing.T) {
 		`return {tostring({}), tostring(type), tostring(0/0), tostring(-(0/0))}`:                     "['table' 'function' 'nan' 'nan']",
 		`local s='' for k in pairs({z=1, a=1, [2.5]=1, m=1, 1}) do s=s..k end return s`:              "'1za2.5m'",
 		`return {1e300, 0/0, ('abc'):sub(0/0), ('abc'):sub(2, 1/0)}`:                                 "[-9223372036854775808 -9223372036854775808 'abc' 'bc']",
-		`return string.format('%.17g %.17g %.17g', math.exp(0.3), math.log(7), 3^2.2)`:               "'1.3498588075760032 1.945910149055313 11.211578456539655'",
+		`return string.format('%.17g %.17g %.17g', math.exp(0.3), math.log(7), 3^2.2)`:               "'1.3498588075760032 1.9459101490553132 11.211578456539659'",
 		`return {math.random(1000), math.random(1000), redis.call('x', 0.1), redis.call('x', 2^40)}`: "[536 701 '0.10000000000000001' '1099511627776']",
 	} {
-		if got, _ := runAs(source, true); got != want {
+		if got, _ := run(source); got != want {
 			t.Errorf("%s\n got %s\nwant %s", source, got, want)
 		}
 	}

@@ -326,3 +326,13 @@ func TestAnOldEntryOfCopiesIsAppliedInLittleMemory(t *testing.T) {
 		marked.Errorf("it needs %d MiB", size>>20)
 	}
 }
+
+func TestExtremeFloatsCountByTheirTime(t *testing.T) {
+	for lines, times := range map[string]int{"increx long byfloat 2 ubound 1": 800, "incrbyfloat k 1e-4900": command.MaxSteps} {
+		s := newSolo(cluster.NewestLevel)
+		s.do(parsed("set", "long", "0."+strings.Repeat("7", 5000)))
+		if reply := s.do(command.NewMulti(nil, nil, repeated(lines, times))); !strings.Contains(reply.Message(), "too much work") {
+			t.Errorf("%d times %s gave %+v", times, lines, reply.Head)
+		}
+	}
+}
