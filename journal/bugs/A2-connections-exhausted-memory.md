@@ -2,6 +2,8 @@
 
 **Expected to fail:** TestASlowReaderOfASocketIsNotClosedAtTheHardLimit.
 
+What is left of it is **also known as** K47.
+
 **How it showed.** Connections sent one thing, and then stalled. The `reader` role was enough. 300 of them took a node to between 1.5 and 3 GiB, and more would have taken more.
 There were five ways: two `MGET`s of 4 MB, in 84 bytes; `COMMAND INFO` with 10,000 names; `FATE` for a transaction whose reply is mostly errors; `MULTI` without `EXEC`; and a command without its end.
 

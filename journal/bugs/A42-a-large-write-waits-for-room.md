@@ -2,6 +2,8 @@
 
 **Expected to fail:** TestALargeWriteHasAPromptVerdictAtTheHardLimit.
 
+**Also known as** K28.
+
 **How it showed.** While 400 connections asked a real node for large replies, another client's write of 20 KB waited for up to 7.5 s ([A13](A13-a-write-waited-for-a-burst-of-replies.md)).
 The protocol describes that wait. But nothing ends it when the write's group elects a leader, so the answer can come far later than the two timeouts that are promised. It is a true verdict, or a true `NOTREADY`.
 The commands behind it on its connection wait too. By reading, the same holds for a `FATE` with over 25 IDs.

@@ -1,5 +1,9 @@
 # K48. A node whose clock was far behind refused a peer's newer certificate
 
+**Expected to fail:** TestANodeWhoseClockIsBehindAcceptsACertificateThatBeginsLater.
+
+**Partly mended.** That test has a certificate that begins when it was signed, as those of other authorities do.
+
 **Found by** a model that tested wrong clocks; [X13](X13-a-wrong-clock-with-tls.md) left it open.
 
 **How it showed.** With its clock set back, a node could not connect to a peer whose certificate was over a day newer than its own.

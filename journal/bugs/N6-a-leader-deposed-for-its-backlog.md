@@ -2,6 +2,8 @@
 
 **Expected to fail:** TestALeaderIsNotDeposedForAQueueThatItsLanesShare.
 
+**Also known as** K16 and history-6. A model that checked records of clients' requests sent 192 writes of 1 MiB over links of 100 Mbit/s, with queues of 400 ms. In both runs, small writes had verdicts up to 9.7 s after an election, nodes said `unknown` with no cut, and keys expired 5 to 8 s late. The test shows only the needless change of leader.
+
 **Partly mended, and still open.** The late verdicts ended with [journal 104](../104-a-backlog-in-time.md), but for the time that one credit needs to cross a link.
 `EXPIRED` ended with [journal 156](../156-a-backlog-that-would-expire.md), which also says why the shared queue stays. [Journal 188](../188-which-elections-gain.md) ends most needless copies of a backlog.
 

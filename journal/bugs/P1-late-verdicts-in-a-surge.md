@@ -2,6 +2,8 @@
 
 **Expected to fail:** TestVerdictsArePromptInASurge. It now fails in about one run of twenty. [Journal 153](../153-what-was-caught-goes-first.md) has the causes, and [155](../155-where-the-bars-stand-now.md) the latest figures. [Journal 170](../170-late-writes-are-sent-early.md) traces the late writes, and [187](../187-the-long-round-was-spent-unread.md) their round inside the nodes.
 
+**Also known as** K21, K58 and history-11. A model that checked records of clients' requests offered one group 900,000 writes a second, on five cores. In two runs, 10% and 7% of the verdicts were late, the last after 631 ms.
+
 **Narrowed by [credit](../95-credit.md), and still open for nodes with well under a core each, and for hundreds of clients.** What follows is from before that.
 
 **Mended for the three surges. Open for nodes that have less than a core each, or are flooded by clients that do not slow down.** It is the brief's main case: a leader fails in mid-sale.

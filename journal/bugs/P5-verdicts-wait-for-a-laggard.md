@@ -2,6 +2,8 @@
 
 **Expected to fail:** TestVerdictsDoNotWaitForAVotersSnapshot, TestVerdictsArePromptThoughTheSuccessorNeedsAVoterThatIsBehind.
 
+**Also known as** K22 and history-5. A model that checked records of clients' requests saw verdicts after 2.9 s, with a voter that had missed 240 MB. The guarantees used to list this as a case in which no verdict can come in time. Nothing proves that, and [journal 101b](../101b-five-limits.md) has a design that was not built, so the exception is gone.
+
 Also found as W2. **Partly mended, and still open.**
 
 **How it showed.** A node was cut off or frozen for a while. Just as it returned, others died, so that the majority needed it. It voted at once, and a leader was elected. Nothing was decided until it had fetched what it lacked:

@@ -2,6 +2,8 @@
 
 **Expected to fail:** TestGroupsThatWaitNeverHoldUpAnother.
 
+**Also known as** K29.
+
 **How it showed.** A gateway resumed thousands of writes for a group that waited for a node. They filled the node's budget for the connection, and a write for a sound group waited behind them. It took some 70,000 holds, or 4,000 values of 16 KiB, from any tagged client.
 
 **Cause.** All groups share a connection's 64 MiB, and the node read no more once that was full. No node could refuse a write without `FAILFAST`, and a group that serves nothing sends no marks. So the window stayed open.

@@ -1,5 +1,9 @@
 # guards-6. Another site's page started profiles on a default node
 
+**Expected to fail:** TestAPageThatHidesItsSiteCannotRequestTheMetrics.
+
+**Partly mended.** That test sends the headers of a page that withholds its `Referer`.
+
 **Found by** a model that tested the guards.
 
 **How it showed.** In Firefox, a page went to `http://[::ffff:127.0.0.1]:7600/debug/pprof/profile`, and the profile ran.

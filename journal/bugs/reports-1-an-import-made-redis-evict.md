@@ -1,5 +1,9 @@
 # reports-1. `import` made Redis evict keys, which were then in neither store
 
+**Expected to fail:** TestAnImportMakesARedisAtItsVeryLimitEvictNothing.
+
+**Partly mended.** In that test, a Redis with 4 KiB free evicts about 50 keys of 1 kB for the import's connection. The import then fails.
+
 **Found by** a model that tried the public bug reports of similar systems.
 
 **How it showed.** From a Redis at 90% of `maxmemory`, with `volatile-lru`, 98 of 600 values of 100 KB were lost. The import exited with 0.

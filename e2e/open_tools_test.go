@@ -1,0 +1,88 @@
+package e2e
+
+import (
+	"bytes"
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tallyhoe/verdict/internal/lab/local"
+	"github.com/tallyhoe/verdict/internal/lab/mark"
+	"github.com/tallyhoe/verdict/internal/server/backup"
+)
+
+// backUpNewCluster returns the backup of a cluster of two groups, with so many values of 100 kB.
+func backUpNewCluster(t *testing.T, values int) (path string) {
+	o, path := operate(t, local.Config{Nodes: 1, Groups: 2}), filepath.Join(t.TempDir(), "backup")
+	c := dial(t, o.Node("n1").Addr)
+	for i := range values {
+		c.store(fmt.Sprint("map", i), strings.Repeat("x", 100_000))
+	}
+	o.run("backup", path)
+	o.Close()
+	return path
+}
+
+func TestABackupThatIsSplicedFromTwoClustersIsRefused(t *testing.T) {
+	t.Parallel()
+	open := mark.OpenBug(t, "backup-1", "the spliced file passes")
+	split := func(path string) (head, lastGroup []byte) {
+		data, err := os.ReadFile(path)
+		must(t, err)
+		at := bytes.LastIndex(data, data[:8]) // each stream begins alike
+		same(t, at > 0, true)
+		return data[:at], data[at:]
+	}
+	head, _ := split(backUpNewCluster(t, 8))
+	_, lastGroup := split(backUpNewCluster(t, 0))
+	if _, err := backup.Verify(bytes.NewReader(slices.Concat(head, lastGroup))); err == nil {
+		open.Error("the spliced file passes")
+	}
+}
+
+func TestARestoreRefusesDataThatDoesNotFit(t *testing.T) {
+	t.Parallel()
+	open := mark.OpenBug(t, "backup-2", "were restored")
+	path, n := backUpNewCluster(t, 40), newLoneNode(t)
+	n.start(t, "--memory-limit", "1MiB")
+	out, err := exec.CommandContext(bounded(t), binary(t), "restore", path, "--addr", n.addr).CombinedOutput()
+	if err == nil {
+		open.Errorf("4 MB were restored onto a node with a limit of 1 MiB")
+	}
+	t.Logf("%s", out)
+}
+
+func TestAnImportMakesARedisAtItsVeryLimitEvictNothing(t *testing.T) {
+	t.Parallel()
+	open := mark.OpenBugAtTimes(t, "reports-1", "Redis has only")
+	addr, c := stockRedis(t, 3000, 1000)
+	limitRedis(c, "noeviction", 1<<20) // the first use of each command takes memory
+	c.do("DBSIZE")
+	limitRedis(c, "volatile-lru", 4<<10)
+	before := c.do("DBSIZE")
+	_, err := scanRedis(t, addr, func(int) {})
+	if after := c.do("DBSIZE"); after != before {
+		open.Errorf("Redis has only %v keys of %v, after an import that ended with: %v", after, before, err)
+	}
+}
+
+// These are the headers of an image on another site's page, which withholds its Referer.
+func TestAPageThatHidesItsSiteCannotRequestTheMetrics(t *testing.T) {
+	t.Parallel()
+	open := mark.OpenBug(t, "guards-6", "the request was served")
+	node := startCluster(t, local.Config{Nodes: 1, Groups: 1}).Nodes()[0]
+	req, err := http.NewRequest(http.MethodGet, node.URL("/metrics"), nil)
+	must(t, err)
+	req.Header, req.Close = http.Header{"User-Agent": {"Mozilla/5.0"}, "Accept": {"image/png"}}, true
+	res, err := http.DefaultClient.Do(req)
+	must(t, err)
+	res.Body.Close()
+	if res.StatusCode == http.StatusOK {
+		open.Error("the request was served")
+	}
+}

@@ -1,0 +1,11 @@
+# K32. Verdicts are late on shared cores, even after a graceful stop
+
+**Open, and no test shows it.** A model that tried to repeat the graceful stop's case on real processes did not see it.
+
+**Found by** a model that listed the failures which the journal and the documents already showed.
+
+**How it showed.** Plans of the audit that ran side by side, with no surge, had late verdicts: 575 ms after a graceful stop ([journal 176](../176-what-leaderless-groups-send.md)), and 2.3 s in `upgrade` ([journal 202](../202-power-cuts-that-reach-the-drive.md)).
+
+**Cause.** In the first case, handovers to a starved node failed. The others were not traced.
+
+**Not mended,** and nothing further was tried.
