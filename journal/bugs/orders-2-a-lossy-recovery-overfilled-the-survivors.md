@@ -6,7 +6,7 @@
 
 **Cause.** A move waits for room before it adds a learner. A recovery writes its replicas directly, and never asked.
 
-**Fix.** A recovery gives a group only to nodes that hold it already, or have room for it besides the other groups of the same run. Otherwise the group starts with fewer voters, and grows once the lost nodes are replaced or drained.
+**Fix.** A recovery gives a group only to nodes that hold it already, or have room for it besides the other groups of the same run. Otherwise the group starts with fewer voters, but [two at least](fences-6-a-recovery-left-one-voter.md), and grows once the lost nodes are replaced or drained.
 Refusing in the plan would keep the group down, although its data is there.
 
 **Cost.** Such a group has fewer copies meanwhile. When an unfinished recovery is run again, the replicas have retired to files, and their size is taken to be the average.

@@ -128,7 +128,7 @@ func (c *model) apply(s Step) {
 		c.t.Fatalf("%+v is unsafe for %+v", s, g)
 	}
 	if s.Partner != 0 {
-		if change = command.NewPair(s.Op, s.Node, s.Partner); s.Partner == g.Leader || s.Op == command.Promote && c.down[s.Partner] {
+		if change = command.NewPair(s.Op, s.Node, s.Partner); s.Partner == g.Leader || s.Op == command.Remove && g.Members.Size()-2 < c.m.Replicas || s.Op == command.Promote && c.down[s.Partner] {
 			c.t.Fatalf("%+v is unsafe for %+v", s, g)
 		}
 	}

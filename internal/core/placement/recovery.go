@@ -60,6 +60,7 @@ var ErrOvertaken = errors.New("another recovery of the group has taken over; see
 // it since the plan. It sets the members of those that begin, with other nodes in place of any that are not fit.
 func BeginRecoveries(m *cluster.Map, v View, attempts []*Attempt) *cluster.Map {
 	d, taken := newDraft(m, v), map[cluster.NodeID]int64{}
+	var begun []*Attempt
 	for _, a := range attempts {
 		group := d.Group(a.Group)
 		a.Members = nil
@@ -71,36 +72,54 @@ func BeginRecoveries(m *cluster.Map, v View, attempts []*Attempt) *cluster.Map {
 		}
 		group.Generation, group.Recovery.Time = a.Generation, max(group.Recovery.Time, a.Time)
 		group.Term, group.Leader = max(group.Term, a.Term), 0
-		a.Members = d.intendFit(a.Group, v, taken)
+		a.Members = slices.DeleteFunc(slices.Clone(group.Intended), func(n cluster.NodeID) bool { return !v.Fit(n) || !v.holds(n, a.Group) })
+		begun = append(begun, a)
+	}
+	// Room goes to every group's second voter before any gets a third. A lone voter would not outlive a restart, so two need no room.
+	for voters := range m.Replicas {
+		for _, a := range begun {
+			if len(a.Members) == voters && !d.addMember(a, v, taken, true) && voters < 2 {
+				d.addMember(a, v, taken, false)
+			}
+		}
+	}
+	for _, a := range begun {
+		if slices.Sort(a.Members); len(a.Members) == 0 {
+			a.Members = []cluster.NodeID{v.Group(a.Group).best.Node}
+		}
 	}
 	return d.Map
 }
 
-// intendFit replaces the nodes of g that are not fit or lack room, as far as the zones allow, and returns
-// those that can start it. taken has the bytes that each node is getting of other groups.
-func (d *draft) intendFit(g cluster.GroupID, v View, taken map[cluster.NodeID]int64) []cluster.NodeID {
-	size := v.sizeOf(g)
-	holds := func(n cluster.NodeID) bool { return slices.Contains(v.Group(g).holders, n) }
+// addMember gives a one more of its group's intended nodes, or another in the place of one as far as the zones allow.
+// It reports whether there was any. taken has the bytes that each node is getting in this recovery.
+func (d *draft) addMember(a *Attempt, v View, taken map[cluster.NodeID]int64, needsRoom bool) bool {
+	g, size := a.Group, v.sizeOf(a.Group)
 	unfit := func(n cluster.NodeID) bool {
 		free, limited := v.nodes[n].Room.Free()
-		return !v.Fit(n) || limited && !holds(n) && taken[n]+size > free
+		return !v.Fit(n) || needsRoom && limited && !v.holds(n, g) && taken[n]+size > free
 	}
 	roomy := *d
 	roomy.hosts = slices.DeleteFunc(slices.Clone(d.hosts), unfit)
-	for _, from := range d.Group(g).Intended {
-		to := roomy.bestHost(g, from)
-		if unfit(from) && to != 0 && d.zoneCost(g, from, to) <= 0 {
-			d.swap(g, from, to)
+	for _, n := range d.Group(g).Intended {
+		if slices.Contains(a.Members, n) {
+			continue
 		}
+		if from := n; unfit(from) {
+			if n = roomy.bestHost(g, from); n == 0 || d.zoneCost(g, from, n) > 0 {
+				continue
+			}
+			d.swap(g, from, n)
+		}
+		a.Members = append(a.Members, n)
+		taken[n] += size
+		return true
 	}
-	fit := slices.DeleteFunc(slices.Clone(d.Group(g).Intended), unfit)
-	for _, n := range fit {
-		taken[n] += size - v.nodes[n].replica(g).Bytes
-	}
-	if len(fit) == 0 {
-		return []cluster.NodeID{v.Group(g).best.Node}
-	}
-	return fit
+	return false
+}
+
+func (v View) holds(n cluster.NodeID, g cluster.GroupID) bool {
+	return slices.Contains(v.Group(g).holders, n)
 }
 
 // sizeOf returns the bytes of g's largest replica. If all have retired to files, it takes g for a group of average size.

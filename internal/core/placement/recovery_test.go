@@ -67,6 +67,8 @@ func TestACopyThatNeverServedLosesToOneThatDid(t *testing.T) {
 func TestARecoveryGivesNoNodeMoreThanItHasRoomFor(t *testing.T) {
 	c := newModel(t, unzoned(3), 2, 3)
 	c.add("")
+	c.add("")
+	c.add("")
 	c.down[2], c.down[3] = true, true
 	reports := c.reports()
 	for i := range reports {
@@ -77,7 +79,13 @@ func TestARecoveryGivesNoNodeMoreThanItHasRoomFor(t *testing.T) {
 	}
 	first, second := &Attempt{Generation: 101}, &Attempt{Group: 1, Generation: 101}
 	BeginRecoveries(c.m, See(c.m, reports), []*Attempt{first, second})
-	if len(first.Members) != 2 || len(second.Members) != 1 {
-		t.Errorf("the spare has room for one group, and they start on %v and %v", first.Members, second.Members)
+	if len(first.Members) != 3 || len(second.Members) != 2 {
+		t.Errorf("each spare has room for one group, and they start on %v and %v", first.Members, second.Members)
+	}
+	for _, spares := range []int{2, 1} {
+		BeginRecoveries(c.m, See(c.m, reports[:1+spares]), []*Attempt{first, second})
+		if len(first.Members) != 2 || len(second.Members) != 2 {
+			t.Errorf("with %d spares, they start on %v and %v", spares, first.Members, second.Members)
+		}
 	}
 }
