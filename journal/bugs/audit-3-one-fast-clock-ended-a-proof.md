@@ -7,9 +7,10 @@
 **Cause.** A machine that is resumed from a snapshot of its memory has its old mark, and shows only by its clock. So any one peer whose clock was 5 s ahead ended a proof.
 
 **Fix.** A resumed machine is behind all who have stayed up. So the proof now stands while one such peer agrees.
-A follower hears only its leader, though, and one reply without a proof would raise a fence. So a start does not hear a peer that disagrees, for five election timeouts at most. A leader that needs it loses its office by then, and the others speak.
+So does group time, on a leader's heartbeat. Until one agrees, the proof is only withheld. The first fix lacked [both](fences-1-a-restart-was-deaf-for-a-second.md).
+A reply without a proof would raise a fence, so a start first ignores a peer that disagrees, for five election timeouts at most.
 The start goes by its clock as that was at the first message, since a resumed machine may set it during the wait.
 
-**Cost.** A restart under a leader with a fast clock rejoins up to a second later. With three replicas and one down there is no second opinion, and the group [still waits](K18-a-bare-majority-waits-for-an-operator.md).
+**Cost.** A restart whose own clock is over 5 s slow rejoins up to a second later. With three replicas and one down there may be no second opinion, and the group then [waits](K18-a-bare-majority-waits-for-an-operator.md).
 
 **Test.** TestOneFastClockDoesNotEndAnothersProof fails without the fix. TestAMachineThatIsResumedFromASnapshotHasNoProof passes unchanged. The proofs have no clocks.

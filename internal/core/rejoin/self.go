@@ -117,7 +117,7 @@ func (s *Self) Vouch(nonce uint64) error {
 func (s *Self) MarkCurrent() { s.doubt.Vouched = true }
 
 // Proved reports whether the sync mark speaks for this start.
-func (s *Self) Proved() bool { return s.MayBeCurrent() && s.proof.Holds() }
+func (s *Self) Proved() bool { return s.MayBeCurrent() && s.proof.Holds() && !s.clocks.withheld }
 
 // Fences returns the latest fences that the replica has heard of.
 func (s *Self) Fences() message.Fences { return s.proof.fences }
@@ -127,10 +127,19 @@ func (s *Self) RaiseFences(fences message.Fences) bool { return s.proof.Raise(fe
 
 // RenewProof lets the sync mark speak for a replica that is trusted. Below that level, a peer may keep no fence.
 func (s *Self) RenewProof(last message.EntryID) {
+	if s.doubt.Trusted() {
+		s.withhold(false)
+	}
 	if s.doubt.Trusted() && s.w.Level >= cluster.SyncMarkLevel && s.proof.Renew(last) {
 		s.SaveProof()
 	}
 }
 
 // SaveProof writes the proof to the sync mark.
-func (s *Self) SaveProof() { s.w.Disk.SetProof(s.group, s.proof.Saved()) }
+func (s *Self) SaveProof() {
+	saved := s.proof.Saved()
+	if s.clocks.withheld { // the clock may have been set by the next start
+		saved.Trusted = disk.Position{}
+	}
+	s.w.Disk.SetProof(s.group, saved)
+}

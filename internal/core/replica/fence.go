@@ -19,10 +19,10 @@ func (r *Replica) hearFences(fences message.Fences, from cluster.ReplicaID, send
 	sender.Disprove(r.self.Fences().Of(from))
 }
 
-// checkClock gives up the proof if the peers' clocks are far ahead, and reports whether to take this peer's message.
+// checkClock withholds the proof if the peers' clocks are far ahead, and reports whether to take this peer's message.
 func (r *Replica) checkClock(peer cluster.ReplicaID, doubt message.Doubt, wall int64) bool {
-	fence, heard := r.self.CheckClock(peer, doubt, wall)
-	r.raiseFences(message.Fences{All: fence})
+	fences, heard := r.self.CheckClock(peer, doubt, wall)
+	r.raiseFences(fences)
 	return heard
 }
 

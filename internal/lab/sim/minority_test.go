@@ -143,3 +143,42 @@ func TestOneFastClockDoesNotEndAnothersProof(t *testing.T) {
 		fast.skew = 0
 	})
 }
+
+func TestAWrongClockAndAnotherFaultEndNoProof(t *testing.T) {
+	for name, story := range map[string]func(*stage){
+		"a voter dies soon after the restart": func(s *stage) {
+			s.leader.skew = 6 * time.Second
+			s.restartTogether(s.a)
+			s.pass(9 * timeout / 2)
+			s.c.crash(true)
+		},
+		"the voter that agrees is late": func(s *stage) {
+			s.c.crash(true)
+			s.leader.skew = 6 * time.Second
+			resume := s.b.pause()
+			s.a.crash(false)
+			s.pass(3 * timeout)
+			s.start(s.a)
+			s.pass(10 * timeout)
+			resume()
+		},
+		"a slow one shows up meanwhile": func(s *stage) {
+			s.c.crash(true)
+			s.a.crash(false)
+			s.c.skew, s.c.wasSlow = -6*time.Second, true
+			s.start(s.c)
+			s.pass(10 * timeout)
+			s.c.crash(true)
+			s.start(s.a)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			tellWithMarksAt(t, cluster.OwnFenceLevel, 5, func(s *stage) {
+				s.d.crash(true)
+				story(s)
+				s.within(grace, "a rejoins", func() bool { return s.a.replica(0).Trusted })
+				s.leader.skew, s.c.skew = 0, 0
+			})
+		})
+	}
+}
