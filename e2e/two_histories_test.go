@@ -80,3 +80,15 @@ func TestAReplicaWithAnotherHistoryKeepsItThoughItIsFarBehind(t *testing.T) {
 		bug.Error("the replica with the other history has rejoined")
 	}
 }
+
+// Nobody is up to tell it again.
+func TestAStoppedReplicaStaysStoppedAfterARestart(t *testing.T) {
+	t.Parallel()
+	bug := mark.OpenBug(t, "fences-4", "runs again")
+	o := withTwoHistories(t, 3, "bob", 50)
+	eventually(t, "status says that a replica has stopped", o.statusFailsForAnotherHistory)
+	o.cutPower(o.Node("n5"))
+	if !o.statusFailsForAnotherHistory() {
+		bug.Error("the replica with the other history runs again")
+	}
+}

@@ -21,7 +21,7 @@ Raft's induction then holds for the longer name, so no running hash is needed, a
 
 - If the group has trimmed its log beyond the returning replica's, there is nothing to compare. That replica catches up by a snapshot or a difference, and its own history is lost unnoticed.
   A running hash would not help either. It takes a list of the terms, with their first indexes and fingerprints, in the replicated state. That was not built.
-- By reading: votes carry no fingerprint, and a restart forgets that a replica had stopped. If the odd one wins an election before a leader has matched its log, the others stop instead.
+- [A restart forgets the stop](fences-4-a-restart-forgets-a-stop.md), and the odd replica can win an election.
 - By reading: a replica that was only cut off is still trusted, and can answer a read in the two round trips before it is told to stop.
 
 **Test.** TestAReplicaWithAnotherHistoryStopsAndItsProcessGoesOn fails without the fix, with a shorter log and with a longer one.

@@ -1,0 +1,7 @@
+# fences-5. A restart overwrites a replica that had stopped
+
+**Who found it.** A model that tested the fixes to rejoining.
+
+**How it shows.** A replica stopped for its other history. The group took 60 MB of writes, and the node restarted. A snapshot then replaced the replica.
+
+**Cause.** Two bugs that are still open, and have the tests: [a restart forgets the stop](fences-4-a-restart-forgets-a-stop.md), and [a trimmed log leaves nothing to compare](consensus-1-two-histories-unnoticed.md).
