@@ -53,50 +53,15 @@ func TestTransactionsReplyAsInRedis(t *testing.T) {
 		redis.do("HELLO", protocol)
 		verdict.do("HELLO", protocol)
 		for range 800 {
-			// Each is repeated without the commands that aborted it, so that the others are compared too.
-			for commands := randomTransaction(rnd); commands != nil; {
-				got := typedReplies(verdict, commands)
-				want, again := repliesIfRefusalsAbort(redis, commands, got)
-				for i := range got {
-					if !reflect.DeepEqual(got[i], want[i]) {
-						t.Fatalf("seed %d, RESP%d, command %d of %.30q: got %.99v, want %.99v", seed, protocol, i, commands, got[i], want[i])
-					}
+			commands := randomTransaction(rnd)
+			want := typedReplies(redis, commands)
+			for i, got := range typedReplies(verdict, commands) {
+				if !reflect.DeepEqual(got, want[i]) {
+					t.Fatalf("seed %d, RESP%d, command %d of %.30q: got %.99v, want %.99v", seed, protocol, i, commands, got, want[i])
 				}
-				commands = again
 			}
 		}
 	}
-}
-
-// repliesIfRefusalsAbort returns Redis's replies, if every command that Verdict has refused inside MULTI aborts its transaction.
-// For such a command it gives the reply that Redis has for it, at once or in EXEC's. If there was one, again has the others.
-func repliesIfRefusalsAbort(redis *conn, commands [][]any, got []typedReply) (replies []typedReply, again [][]any) {
-	var accepted [][]any
-	inside := false
-	for i, args := range commands {
-		inside = inside && args[0] != "EXEC" && args[0] != "DISCARD"
-		if inside && got[i].Kind == "-" {
-			replies = append(replies, typedReply{})
-			redis.do("NOSUCH")
-			continue
-		}
-		replies = append(replies, typedReplies(redis, commands[i:i+1])...)
-		// One time of day, given twice, need not be the same millisecond of the group's time.
-		if inside || !strings.Contains(strings.ToUpper(fmt.Sprint(args)), "AT ") {
-			accepted = append(accepted, args)
-		}
-		inside = inside || args[0] == "MULTI"
-	}
-	for i, args := range commands {
-		if replies[i].Kind == "" {
-			again = accepted
-			alone := typedReplies(redis, [][]any{{"MULTI"}, args, {"EXEC"}})
-			if replies[i] = alone[1]; alone[1].Kind != "-" {
-				replies[i] = typedReply{Kind: "-", Value: alone[2].Value.([]any)[0]}
-			}
-		}
-	}
-	return replies, again
 }
 
 // tryExec sends commands as a transaction under id, and returns the reply to EXEC.

@@ -8,16 +8,8 @@ A token of over 1,000 bytes did the same, and so did a value of over 1 MiB in `G
 **Cause.** `transaction.parseWrite` copied Redis, which reports most mistakes in arguments only in `EXEC`'s reply. It excepted one kind of error, an option that Verdict lacks.
 Limits that Redis does not have fell on the wrong side. And nothing checked the size of a value in the general form before it ran.
 
-**Fix.** No error is put off. Whatever a node or proxy finds wrong with a command inside `MULTI`, it says at once, and `EXEC` gets `EXECABORT`.
-That includes a nested `MULTI`, and a `WATCH` inside one, after which the transaction used to run unguarded. An error that is found while a command runs, such as `INCR` on text, stays in its place in the reply.
+**Fix.** A command that is beyond any of Verdict's limits is refused at once, and `EXEC` gets `EXECABORT`. Values are measured before the command is queued.
 
-Adding the errors of size to the exceptions was not built: the next new limit would have been missed too.
+**A wrong turn.** The first fix put off no error at all, which needs no list of limits. But the manual promised Redis's behaviour for `SET k v NX XX`, and a tester's recorder that relied on it never finished. So that part was taken back, and the two tests that it had changed are as they were.
 
-**Cost.** This differs from Redis 7, which runs the rest of a transaction that has `SET k v NX XX` in it. The log's format and meaning are unchanged.
-
-**Test.** TestEveryRefusedCommandAbortsItsTransaction, at a node and at a proxy.
-
-**Changed tests.** Both demanded that the rest runs.
-
-- TestTransaction has lost its three refused commands to the new test.
-- TestTransactionsReplyAsInRedis makes Redis abort where Verdict refused, and wants the error that Redis has for that command. It then repeats the transaction without those commands, so it compares as many results as before.
+**Test.** TestACommandBeyondALimitAbortsItsTransaction, at a node and at a proxy.
