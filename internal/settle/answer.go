@@ -9,6 +9,9 @@ import (
 
 // Answer reports what a node said to an attempt or a question.
 func (g *Group[T]) Answer(now Time, t Ticket, o outcome.Outcome, retryAfter time.Duration) {
+	if o.Reason == outcome.CutOff {
+		g.cutOff = now
+	}
 	if o.Status == outcome.Unknown {
 		g.Failed(now, t)
 		return
@@ -23,7 +26,7 @@ func (g *Group[T]) Answer(now Time, t Ticket, o outcome.Outcome, retryAfter time
 	case r == nil:
 		g.bury(now, t.Node)
 	case t.serial <= r.renamed: // it is about an ID that is void
-	case o.Reason == outcome.Cancelled && r.OwnID && !r.Once:
+	case o.Reason == outcome.Cancelled && r.OwnID && !r.Once && !r.Cancelled:
 		g.rename(now, r)
 	case o.Status == outcome.Committed:
 		g.succeed(now, t.Node, r, o)
@@ -74,6 +77,7 @@ func (g *Group[T]) notApplied(now Time, t Ticket, r *Request[T], why outcome.Rea
 	if r.state != fenced || t.serial < r.attempt {
 		// It says nothing of the attempts that are open now.
 		r.noteEarlierDead(now, t)
+		r.noteUnexecuted(t)
 		if t.serial == r.latest && r.at != 0 {
 			g.park(now, r, retryAfter)
 		}
@@ -96,7 +100,7 @@ func (g *Group[T]) notApplied(now Time, t Ticket, r *Request[T], why outcome.Rea
 		g.catchUp(now, t.Node)
 	}
 	switch {
-	case r.Once || g.failoverIsDue(now, r) || why == outcome.Overloaded && g.expired(now, r):
+	case r.Once || r.Cancelled || g.failoverIsDue(now, r) || why == outcome.Overloaded && g.expired(now, r):
 		g.finish(now, r, outcome.Refusal(why))
 	case why == outcome.NoLeader || newTerm && why != outcome.Overloaded:
 		g.dispatch(now, r)
@@ -143,6 +147,7 @@ func (g *Group[T]) conclude(now Time, node cluster.NodeID, r *Request[T], o outc
 		p.crowded = 0
 	}
 	g.earn(now, now-max(r.since, r.elected), r.Cost)
+	g.concluded++
 	g.finish(now, r, o)
 	g.release(now)
 }
@@ -165,6 +170,7 @@ func (g *Group[T]) Crowded(now Time, t Ticket) {
 	if p := g.route.peer(t.Node); p != nil {
 		p.crowded = now
 	}
+	g.pending.find(t).noteUnexecuted(t)
 	if r := g.pending.find(t); r == nil {
 		g.bury(now, t.Node)
 	} else if t.serial == r.latest && r.at != 0 {
@@ -176,6 +182,7 @@ func (g *Group[T]) Crowded(now Time, t Ticket) {
 // That says nothing of earlier attempts, and another node would only pass it to the same leader.
 func (g *Group[T]) Shed(now Time, t Ticket) {
 	g.busy = now
+	g.pending.find(t).noteUnexecuted(t)
 	if r := g.pending.find(t); r == nil {
 		g.bury(now, t.Node)
 	} else if t.serial == r.latest && r.at != 0 {
@@ -190,6 +197,7 @@ func (g *Group[T]) Shed(now Time, t Ticket) {
 // connection to be had.
 func (g *Group[T]) Unsent(now Time, t Ticket) {
 	r := g.pending.find(t)
+	r.noteUnexecuted(t)
 	if r == nil || r.state != fenced || t.serial != r.attempt {
 		g.Failed(now, t)
 		return

@@ -57,6 +57,14 @@ type Config struct {
 	Impatient       bool          // refuse what has had no credit for most of two election timeouts, and sooner in a lasting overload
 	Seed            uint64        // for jitter, and the choice among replicas
 
+	// Cancel sends CANCEL id to t.Node, and the answer goes to [Group.CancelAnswer]. It is called as
+	// the Driver's methods are. If it is nil, a write that takes too long ends as unknown.
+	Cancel func(t Ticket, id outcome.ID)
+
+	// Prompt has a client that is not Impatient also end the writes that cannot commit within two timeouts of an election.
+	// Its caller also heeds [Request.Unexecuted].
+	Prompt bool
+
 	// Pool returns the one that the client's groups share at a node. It may be nil.
 	Pool func(cluster.NodeID) *Pool
 
@@ -117,6 +125,10 @@ type Group[T any] struct {
 	busy     Time // when it last did so, or a node refused a request for overload
 	resumed  Time // when an outage last ended
 	located  Time // when a node was last asked for the leader
+	cutOff   Time // when a node last said that it is
+
+	nextCancel Time // no write's last moment is before this
+	concluded  int  // requests, since the last election
 }
 
 // New returns a Group whose replicas are on the given nodes, at least one.
@@ -219,6 +231,9 @@ func (g *Group[T]) admit(now Time, r *Request[T]) Ticket {
 	}
 	if r.Lease != nil {
 		g.alarm = min(g.alarm, now+lease.Bound)
+	}
+	if r.Kind == Write {
+		g.nextCancel = min(g.nextCancel, g.lastMoment(r))
 	}
 	g.horizon = max(g.horizon, cmp.Or(r.Deadline, math.MaxInt64))
 	g.pending.add(r)

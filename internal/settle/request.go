@@ -41,6 +41,7 @@ type Request[T any] struct {
 	Attempts     int  // times it was sent, not counting questions about it
 	Refusals     int  // times it was not applied
 	Shed         bool // it was refused here because it had waited too long, whatever the event was about
+	Cancelled    bool // the client has tried to end it, because its verdict was due
 	Started      Time // when it was submitted
 	FirstVerdict Time // when it was first committed or not applied; zero if never
 
@@ -51,6 +52,9 @@ type Request[T any] struct {
 	earlier earlierAttempt
 	tried   Time           // when that attempt was sent
 	refusal outcome.Reason // why the latest attempt came to nothing
+
+	unexecuted  int    // the attempts that nodes have turned away, if it is a write that is not Fresh
+	cancelledIn uint64 // the term in which a cancellation was last sent beside it
 
 	// Serials of the submission, the latest change of ID, the latest attempt, and the latest attempt or question.
 	born, renamed, attempt, latest uint64

@@ -92,7 +92,7 @@ func (g *Group[T]) redirectGrace() time.Duration {
 
 // redirect gives a new leader the requests that nobody else is about to answer.
 func (g *Group[T]) redirect(now Time, deposed cluster.NodeID) {
-	g.resumed, g.askAgain = now, 0
+	g.resumed, g.askAgain, g.concluded, g.nextCancel = now, 0, 0, 0
 	g.moveCredit(now)
 	for r := range g.pending.all() {
 		if r.elected == 0 && r.Started < now {

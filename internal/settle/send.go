@@ -34,6 +34,10 @@ func (g *Group[T]) dispatch(now Time, r *Request[T]) {
 	if r.Lease != nil && g.endIfLate(now, r) {
 		return
 	}
+	if g.tooLateToBegin(now, r) {
+		g.park(now, r, r.Deadline-now)
+		return
+	}
 	if r.state == unopened && loaded && g.expired(now, r) {
 		g.refuse(now, r)
 		return

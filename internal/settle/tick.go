@@ -37,6 +37,7 @@ func (g *Group[T]) Tick(now Time) {
 		g.giveUp(now, r)
 	}
 	g.endFailover(now)
+	g.cancelDue(now)
 	if now >= g.alarm {
 		g.review(now)
 	}

@@ -15,6 +15,19 @@ Its cancellations then waited in the same queue.
 3. **The leader's allowance shrinks by the ratio of metered work to size,** over what it has lately served. The earned part of a credit needed no change, since it already goes by time.
    Scripts then wait at their own origin, and other origins' writes pass them.
 
+**Pipelines needed more,** as the finder's run with 400 longer scripts showed. With those parts, tagged connections were in time, but a pipeline took 4.6 s at a node and 13.9 s through the proxy.
+Its tail had waited in its connection, so it reached the origin only after the election. A write now counts as caught from when the node read it. The proxy sends no script that still waits 1.25 timeouts after an election (`proxy/overdue.go`).
+The proxy was then in time in four failovers of four, though most of its answers were `NOTREADY`, which is no verdict.
+
+**A pipeline at a node is still late,** by up to 5.4 s. About a third of it was cancelled. The likely cause is that the rest was unread at the election, since the connection had no credit. Two more changes were built and dropped:
+
+| Change | Late, of 400 scripts in each failover |
+|---|---|
+| Input that follows a full read keeps that read's date, for three timeouts after an election | 597 of 1,600; the last after 3.1 s |
+| Also, a leader that has just cancelled one does not wait for a queue before the next | 344 of 1,200, with a few other writes; the last after 4.6 s |
+
+Neither kept the promise, and both cancel writes that no election caught. Why they missed was not traced. A node needs the true arrival time of unread input, as the proxy has.
+
 **What else was considered.**
 
 | Option | Result |
@@ -28,4 +41,6 @@ Its cancellations then waited in the same queue.
 
 **The cost.** Of those 250 writes, 56 to 71 now commit, where about 170 did, late. A caught command that has no compact form, or has over 32 KiB, is cancelled if it is still queued when it is due, even if it would have been quick.
 
-**Tests.** TestCaughtWritesDoNotWaitBehindScripts, TestACancellationWithoutAnOrderOvertakesScripts and TestScriptsUseCreditByTheirWork, one for each part. In the simulator's random runs at level 10, cancellations without a connection overtake too.
+**Tests.** TestCaughtWritesDoNotWaitBehindScripts, TestACancellationWithoutAnOrderOvertakesScripts and TestScriptsUseCreditByTheirWork, one for each part, and TestAPipelineOfScriptsThatAnElectionCatchesIsCutShort. In the simulator's random runs at level 10, cancellations without a connection overtake too.
+
+**Expected to fail:** TestNoScriptOfACaughtPipelineRunsLongAfterTheElection

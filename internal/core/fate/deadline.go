@@ -2,6 +2,7 @@ package fate
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/core/message"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/command"
+	"github.com/tallyhoe/verdict/internal/model/lease"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
 
@@ -17,12 +19,34 @@ func (l *Ledger) Renew(from message.Route, r *message.Renewal, members cluster.M
 	if r.Term != l.term {
 		return
 	}
+	s := l.stream(r.Stream)
 	if len(r.Spans) > 0 {
-		l.stream(r.Stream).renewed = r.Spans
+		s.renewed = r.Spans
 	}
+	s.renewer, s.stamp = from, r.Stamp
 	l.w.Wishes.Echoes = true
-	l.w.Send(l.group, from, &message.Renewed{
-		Stream: r.Stream, Term: l.term, Stamp: r.Stamp,
+	l.tellClock(r.Stream, members)
+}
+
+// CorrectClocks answers each origin's last renewal again, if this node's clock has been moved on since.
+// An idle origin would otherwise go by its old reading, and the deadlines of its next writes would have passed.
+func (l *Ledger) CorrectClocks(members cluster.Members) {
+	if l.w.Health.Missed()-l.missed < lease.Beat {
+		return
+	}
+	l.missed = l.w.Health.Missed()
+	for _, id := range slices.Sorted(maps.Keys(l.streams)) {
+		if l.streams[id].renewer.To != 0 {
+			l.w.Mark("lease.clock-corrected")
+			l.tellClock(id, members)
+		}
+	}
+}
+
+func (l *Ledger) tellClock(stream uint64, members cluster.Members) {
+	s := l.streams[stream]
+	l.w.Send(l.group, s.renewer, &message.Renewed{
+		Stream: stream, Term: l.term, Stamp: s.stamp,
 		Clock: l.w.Now.Process, Elapsed: l.w.Now.Elapsed, Unanswered: l.w.Health.Unanswered(members),
 	})
 }

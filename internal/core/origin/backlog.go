@@ -77,10 +77,10 @@ func (ws *writes) backlogIsDue() bool {
 	return !mayCommit && allCancelled >= 3*timeout/2
 }
 
-// noteIfCaught has the forward that p has just joined say when its verdict is due, if it is of the backlog.
+// noteIfCaught has the forward that p has just joined say when its verdict is due, if the node had read it by the election.
 // That leaves three quarters of a timeout, for the entries that are under way and then for its own.
 func (ws *writes) noteIfCaught(p *proposal) {
-	if p.req.Came < ws.view.elected && ws.w.Level >= cluster.DueLevel {
+	if p.req.Came-p.req.Queued < ws.view.elected && ws.w.Level >= cluster.DueLevel {
 		timeout := max(ws.w.ElectionTimeout, leastBacklogTimeout)
 		ws.forward.Due, ws.forward.DueIn = ws.next, max(5*timeout/4-ws.w.Since(ws.view.elected), 0)
 	}

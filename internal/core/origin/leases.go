@@ -63,6 +63,9 @@ func (c *leaseClock) hear(r *message.Renewed) (timely bool) {
 	now := c.w.Now.Process
 	c.lastTrip = now - r.Stamp
 	if !c.timely(c.lastTrip) {
+		if r.Clock-now > c.offset+c.readTrip+lease.Beat/2 { // however old it is, it shows that the leader's clock has been moved on
+			c.read = now - readingLife
+		}
 		return false
 	}
 	c.check(r)

@@ -20,10 +20,9 @@ type call struct {
 	seq  uint32
 	then func(*call) // runs at the client, also if the connection breaks
 
-	sequence   *sequence        // nil if it travels alone
-	whole      *request.Request // that it was last a part of
-	part       int
-	handedBack time.Duration // when the core last skipped it
+	sequence *sequence        // nil if it travels alone
+	whole    *request.Request // that it was last a part of
+	part     int
 
 	sender sender // if it is a plain write
 

@@ -36,7 +36,7 @@ func newLibrary(gw *gateway, g *referenceLog) *library {
 	s := gw.s
 	l := &library{s: s, gateway: gw, group: g.id}
 	gw.libraries = append(gw.libraries, l)
-	cfg := settle.Config{ElectionTimeout: timeout, MaxPending: 200, Seed: s.rand.Uint64()}
+	cfg := settle.Config{ElectionTimeout: timeout, MaxPending: 200, Seed: s.rand.Uint64(), Cancel: l.cancel}
 	l.logic = settle.New(cfg, g.members.VoterNodes(), l)
 	l.logic.Granted(flow.Grant{Allowance: 1 << (cfg.Seed % 8), Span: flow.Initial().Span}) // often too little
 	return l
@@ -82,6 +82,18 @@ func (l *library) Send(t settle.Ticket, r *settle.Request[*clientCall], fence ui
 		c.Since = r.Since
 	}
 	l.send(t, r.Data, c)
+}
+
+func (l *library) cancel(t settle.Ticket, id outcome.ID) {
+	l.s.mark("client.cancelled")
+	c := newCall(&job{group: l.group, id: id}, history.Cancel, 0)
+	c.inner = true
+	l.s.send(l.s.node(t.Node), c, func(c *call) {
+		if c.answered() {
+			l.logic.CancelAnswer(l.s.now, t, c.Outcome)
+			l.setAlarm()
+		}
+	})
 }
 
 func (l *library) Ask(_ cluster.NodeID, term uint64, ids []outcome.ID, tickets []settle.Ticket) {

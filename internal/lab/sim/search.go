@@ -19,7 +19,7 @@ func (p *process) noteReceived(m *message.Message) {
 // request came, and that no working replica has answered in that time.
 func (s *sim) auditUnknown(c *call) {
 	p := c.node.process
-	if c.running < 2*timeout {
+	if c.Queued+c.running < 2*timeout {
 		s.fail("cut-off-only", "%v, after trying for only %v", c, c.running)
 	}
 	if silence := p.world.Now.Running - p.answered[c.Group]; silence < 2*timeout {

@@ -1,6 +1,9 @@
 package sim
 
 import (
+	"cmp"
+	"time"
+
 	"github.com/tallyhoe/verdict/internal/core/host"
 	"github.com/tallyhoe/verdict/internal/core/message"
 	"github.com/tallyhoe/verdict/internal/lab/history"
@@ -16,6 +19,8 @@ type sequence struct {
 	calls   []*call // that have yet to be submitted
 	running int
 	alone   bool // the first was skipped, so they go one after another
+
+	came, cameRunning time.Duration // by the simulator's time, and the process's
 }
 
 // alternate pipelines reads and writes. Now and then a read has too little room, or
@@ -65,6 +70,10 @@ func (q *sequence) submit(p *process) {
 	if q.calls == nil {
 		return // with the first of them
 	}
+	q.came, q.cameRunning = cmp.Or(q.came, p.n.s.now), cmp.Or(q.cameRunning, p.world.Now.Running)
+	for _, c := range q.calls {
+		c.Queued = p.world.Now.Running - q.cameRunning
+	}
 	if q.alone {
 		c := q.calls[0]
 		c.Skipped, c.whole, c.submitted, c.running = false, nil, p.n.s.now, p.world.Now.Running
@@ -93,7 +102,6 @@ func (q *sequence) submit(p *process) {
 // finished takes a call back from the core, and reports whether it has its answer.
 func (q *sequence) finished(c *call) bool {
 	if c.Skipped {
-		c.handedBack = c.node.s.now
 		q.alone = q.alone || c.part == 0
 		q.calls = append(q.calls, c)
 		if c.Kind == request.Read {

@@ -82,11 +82,12 @@ func (s *sim) timeAnswers(calls []*call, reaches []reach, injected time.Duration
 				s.fail("prompt-read", "%v, neither served nor refused in %v", c, end-c.submitted)
 			}
 		case !g.inMajority(c.node):
-			if c.Skipped { // it waits for those before it on its connection, and will be timed anew
-				end = c.handedBack
+			came := c.submitted
+			if c.sequence != nil { // the wait behind others of its connection counts
+				came = c.sequence.came
 			}
-			if g.cutOff(c.node) && end > max(c.submitted, injected)+4*timeout {
-				s.fail("prompt-unknown", "%v, from a node that is cut off, took %v", c, end-c.submitted)
+			if g.cutOff(c.node) && end > max(came, injected)+4*timeout {
+				s.fail("prompt-unknown", "%v, from a node that is cut off, took %v", c, end-came)
 			}
 		case c.Outcome.Status == outcome.Unknown:
 			s.fail("cut-off-only", "%v, from a node in the majority%s", c, s.describe())

@@ -44,8 +44,10 @@ type Request struct {
 	Lease    lease.Lease   // Write, if its client has given it no ID
 
 	Overtakes bool // Write: it is a cancellation that has no order to keep
+	Proxied   bool // Write: its sender takes a refusal as true of this attempt alone
 
 	Waited time.Duration // since its command can first have come; only a proxy heeds it
+	Queued time.Duration // Write, Fate: for how long the node had held its command, behind others of its source
 	Came   time.Duration // Write, Fate: the node notes here when it got the request, by its running time
 
 	Outcome    outcome.Outcome // Write, Fate
@@ -107,7 +109,7 @@ func (r *Request) Cost() int {
 }
 
 // Sequence returns the request that has parts take effect in order, in one round.
-// They are reads of keys and writes without FailFast or Since, for one group. Each is
+// They are reads of keys and writes without Since, for one group. Only a proxy gives it FailFast ones. Each is
 // finished as if it had been submitted itself, and the sequence never is.
 func Sequence(parts []*Request) *Request {
 	size := 0
@@ -122,7 +124,8 @@ func Sequence(parts []*Request) *Request {
 			oldest = p.Lease
 		}
 	}
-	return &Request{Kind: Write, Group: parts[0].Group, Source: parts[0].Source, Write: w, Parts: parts, Lease: oldest, ResponseRoom: transcriptRoom(parts)}
+	return &Request{Kind: Write, Group: parts[0].Group, Source: parts[0].Source, Write: w, Parts: parts, Lease: oldest,
+		Queued: parts[len(parts)-1].Queued, ResponseRoom: transcriptRoom(parts)}
 }
 
 // transcriptRoom returns a size that the transcript of parts cannot exceed.

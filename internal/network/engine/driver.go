@@ -31,6 +31,13 @@ func (d *driver) Send(t settle.Ticket, r *Request, fence uint64) {
 	})
 }
 
+func (d *driver) cancel(t settle.Ticket, id outcome.ID) {
+	if n := d.client.directory.Load().byID[t.Node]; n != nil {
+		x := exchange{group: (*group)(d), kind: cancellation, ticket: t, id: id, sent: d.now}
+		n.send(x, func(dst []byte) []byte { return appendCommand(dst, "CANCEL", d.key, id.String()) })
+	}
+}
+
 func (d *driver) Ask(node cluster.NodeID, term uint64, ids []outcome.ID, tickets []settle.Ticket) {
 	q := &question{ids: slices.Clone(ids), tickets: slices.Clone(tickets)}
 	x := exchange{group: (*group)(d), kind: settle.Fate, question: q}
@@ -94,6 +101,9 @@ func (d *driver) Finish(r *Request) {
 	}
 	if r.Outcome.Status == outcome.Unknown {
 		o.Term, o.Since = r.OpenTerm(), r.Since
+	}
+	if r.Outcome.Status != outcome.Committed && d.client.opts.Encoded {
+		o.Cancelled, o.Unexecuted, o.Trouble = r.Cancelled, r.Unexecuted(), d.logic.Trouble(d.now)
 	}
 	r.Data.Caller = nil
 	d.buffers.release(&r.Data)

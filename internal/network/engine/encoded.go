@@ -75,6 +75,14 @@ func (c *Client) Map() *cluster.Map {
 	return &m
 }
 
+// ElectionTimeout returns the cluster's.
+func (c *Client) ElectionTimeout() time.Duration { return c.electionTimeout() }
+
+// Elected returns when the client last heard of an election in g.
+func (c *Client) Elected(g cluster.GroupID) settle.Time {
+	return settle.Time(c.groups[g].elected.Load())
+}
+
 // Check returns nil if one of a few groups, chosen at random, serves a read.
 func (c *Client) Check() (err error) {
 	const few = 3

@@ -38,6 +38,7 @@ const (
 	receipt // the ping that follows a large command
 	getTopology
 	clock
+	cancellation // see [settle.Config.Cancel]; its write does not wait for it
 )
 
 type question struct {
@@ -109,11 +110,13 @@ func (rc *receiver) reply(x *exchange, r resp.Reply) error {
 
 func (rc *receiver) answer(x *exchange, t settle.Ticket, id outcome.ID, a answer) {
 	g := x.group
-	if x.kind != settle.Read && rc.client.opts.Observe != nil {
+	if x.kind != settle.Read && x.kind != cancellation && rc.client.opts.Observe != nil {
 		g.observe(Answered, t, id, 0, Report{Outcome: a.Outcome, ID: id, Err: a.err})
 	}
 	rc.begin(g, a.err)
 	switch {
+	case x.kind == cancellation:
+		g.logic.CancelAnswer(g.now, t, a.Outcome)
 	case a.Status == 0:
 		g.logic.Rejected(g.now, t)
 	case a.err == errUnsent:

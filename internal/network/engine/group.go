@@ -41,10 +41,11 @@ type Job struct {
 //  2. Callbacks run after the lock is released, on the goroutine of the event
 //     unless they are nested too deeply.
 type group struct {
-	client *Client
-	id     cluster.GroupID
-	key    string        // any key of the group, for FATE and LOCATE
-	leader atomic.Uint32 // as logic has it
+	client  *Client
+	id      cluster.GroupID
+	key     string        // any key of the group, for FATE and LOCATE
+	leader  atomic.Uint32 // as logic has it
+	elected atomic.Int64  // when the client heard of its term
 
 	probing atomic.Bool // the read of [Client.Probe] is pending
 
@@ -84,6 +85,7 @@ func newGroup(c *Client, id cluster.GroupID, members cluster.Members) *group {
 	g := &group{client: c, id: id, voters: members.VoterNodes(), key: keyOf(id, len(c.groups)), room: make(chan struct{}, 1)}
 	cfg := settle.Config{MaxPending: c.opts.MaxPending, Impatient: !c.opts.Patient, Seed: rand.Uint64()}
 	cfg.QueueFull, cfg.Pool = c.queueFull, c.pool
+	cfg.Cancel, cfg.Prompt = (*driver)(g).cancel, c.opts.Encoded
 	cfg.Reads, cfg.ReadsQueued, cfg.Wake = &c.reads, &c.readsQueued, func() { go g.tick() }
 	g.logic = settle.New(cfg, members.VoterNodes(), (*driver)(g))
 	return g
@@ -204,8 +206,12 @@ func (g *group) timeoutError() error {
 
 // hearLeader passes on what a node says about the leader. The lock is held.
 func (g *group) hearLeader(from cluster.NodeID, term uint64, leader cluster.NodeID) {
+	before, _ := g.logic.Route()
 	g.logic.Leader(g.now, from, term, leader)
-	_, leader = g.logic.Route()
+	term, leader = g.logic.Route()
+	if term > before {
+		g.elected.Store(int64(g.now))
+	}
 	g.leader.Store(uint32(leader))
 }
 

@@ -18,6 +18,10 @@ type Report struct {
 	Unapplied bool   // it is a write of which no attempt is open, which Ahead alone does not say
 	Err       error  // what cut the request short, or a committed command's own error
 
+	// These are for a proxy's request that is not Committed. Package settle describes them.
+	Cancelled, Unexecuted bool
+	Trouble               outcome.Reason
+
 	Attempts, Refusals int
 	FirstVerdict       time.Duration // from the start until an attempt was first committed or not applied
 }

@@ -38,6 +38,7 @@ type call struct {
 	load          int32         // in its group's, on a tagged connection
 	work          int32         // as charged to its credit
 	came          time.Duration // at a proxy, the earliest that its command can have come
+	read          time.Duration // when its command was
 	block         time.Duration // for which it has asked to wait
 	began         time.Duration // when it was last run
 	kept          int           // bytes that its form keeps
@@ -101,6 +102,7 @@ func (k *call) begin(batch []*request.Request) []*request.Request {
 		r := &k.reqs[i]
 		r.Owner, r.Items, r.Refused, r.Skipped = owner, r.Items[:0], false, false
 		r.Source, r.Slot, r.Waited = k.pipeline.id, int16(k.slot), k.waited()
+		r.Queued = k.began - k.read
 		k.pipeline.usedGroups.add(r.Group)
 		batch = append(batch, r)
 	}
@@ -144,7 +146,7 @@ func (p *pipeline) newCall(size int, f form) *call {
 		k.buf, k.one[0].Items = nil, nil
 	}
 	k.pipeline, k.class, k.form, k.slot, k.reqs = p, class, f, noSlot, k.one[:]
-	k.came = p.came
+	k.came, k.read = p.came, p.readAt
 	return k
 }
 

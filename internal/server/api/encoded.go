@@ -124,7 +124,7 @@ func (c *conn) startEncodedWrite(args [][]byte, a attempt) error {
 	k := c.newCall(len(args[4]), verdictForm)
 	k.slot, _ = cluster.SlotRange(g, c.server.groups)
 	k.buf, k.reserve = append(k.buf, args[4]...), int(room)
-	k.request().ResponseRoom = int32(room)
+	k.request().ResponseRoom, k.request().Proxied = int32(room), true
 	if len(args) == 6 {
 		k.request().Lease = c.proxy.leaseUntil(end)
 	}

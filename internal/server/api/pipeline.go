@@ -51,6 +51,7 @@ type pipeline struct {
 	fetchingAside int64 // bytes that tagged calls are fetching, which have left the queue
 
 	came         time.Duration // the date of the input that is being executed
+	readAt       time.Duration // when that was read
 	blockedUntil time.Duration // the client has asked to wait until then, so no timeout counts from earlier
 	repliedAt    time.Duration // when the socket last took replies
 	wrotePlainly bool          // it has begun a write that would run again if it were resent

@@ -59,7 +59,9 @@ func (b *batch) sendAll(now time.Duration) {
 	case len(b.reqs) == 1:
 		b.send(now, b.reqs[0], (*batch).endSingle)
 	case slices.ContainsFunc(b.reqs, isWrite):
-		b.send(now, request.Sequence(b.reqs), (*batch).endSequence)
+		sequence := request.Sequence(b.reqs)
+		sequence.FailFast, sequence.Term = b.reqs[0].FailFast, b.reqs[0].Term
+		b.send(now, sequence, (*batch).endSequence)
 	default:
 		b.send(now, joinReads(b.reqs), (*batch).endReads)
 	}
@@ -140,6 +142,9 @@ func (b *batch) Finished(report engine.Report, items []engine.Item) {
 	if (report.Status == outcome.Expired || report.Status == outcome.Ahead) && b.needsID() {
 		b.up.dates.forget(b.group)
 	}
+	if report.Cancelled && report.Status == outcome.NotApplied {
+		b.line.cutoff = b.up.engine.Now()
+	}
 	b.then(b, report, body)
 }
 
@@ -182,17 +187,33 @@ func (b *batch) finishWrite(r *request.Request, report engine.Report, response [
 	o, alone := report.Outcome, report.Unapplied || !r.ID.IsZero() && !r.FailFast && report.Attempts <= 1
 	switch {
 	case o.Status == outcome.Unknown, o.Status == outcome.Ahead && r.Kind == request.Write && !alone:
-		o = outcome.Outcome{Status: outcome.Unknown, Reason: outcome.CutOff}
+		o = outcome.Outcome{Status: outcome.Unknown, Reason: report.Trouble}
 	case o.Status == outcome.NotApplied:
-		o.Reason = cmp.Or(o.Reason, outcome.NoLeader)
+		o.Reason = cmp.Or(o.Reason, refusalFor(report.Trouble))
 	case o.Result.BodySize() > 0 && len(response) <= int(r.ResponseRoom):
 		r.Response = slices.Clone(response)
 	}
 	if report.Rejected() && alone {
 		r.Rejected = report.Err
+	} else if o.Status == outcome.Unknown && o.Reason != outcome.CutOff && report.Unexecuted {
+		r.Rejected, o = unsent(o.Reason), outcome.Refusal(o.Reason)
 	}
 	r.ID, r.Outcome = report.ID, o
 	b.finish(r)
+}
+
+func refusalFor(trouble outcome.Reason) outcome.Reason {
+	if trouble == outcome.Overloaded {
+		return trouble
+	}
+	return outcome.NoLeader
+}
+
+// unsent is the error for a write that has reached no leader, or a question that has had no answer. It is no verdict, since others may have sent its ID.
+type unsent outcome.Reason
+
+func (e unsent) Error() string {
+	return "NOTREADY " + outcome.Reason(e).String() + ": this command was not executed; send it again, with the same ID"
 }
 
 func (b *batch) finish(r *request.Request) {

@@ -25,6 +25,8 @@ type line struct {
 
 	most    int // requests in the next batch
 	recalls int // so many at the front are parts of a sequence that was performed, and whose transcript is lost
+
+	cutoff time.Duration // when a batch was last cancelled for lack of time; what had come by then has no more
 }
 
 // newLine returns a line that is not in the table yet. The lock is held.
@@ -68,9 +70,14 @@ func (l *line) sendNext(now time.Duration) {
 	b.deadline = b.up.deadline(b.reqs[0].Came, now)
 	if recall {
 		b.recall()
-	} else {
-		b.start(now)
+		return
 	}
+	if i := slices.IndexFunc(b.reqs, l.overdueAt(now)); i == 0 {
+		b.reqs, b.deadline = b.reqs[:1], now
+	} else if i > 0 {
+		b.reqs = b.reqs[:i]
+	}
+	b.start(now)
 }
 
 // done is told that the batch has ended, and has finished its first n requests. Whatever
@@ -125,7 +132,8 @@ func together(queue []*request.Request, most int) int {
 	n, writes, queries := 0, 0, 0
 	for _, r := range queue[:min(most, len(queue))] {
 		writes, queries = writes+len(r.Write), queries+len(r.Query)
-		canBePart := r.Kind == request.Read || r.Kind == request.Write && !r.FailFast && r.Since == 0 && r.Write.CanBePart()
+		canBePart := r.Kind == request.Read || r.Kind == request.Write && r.Since == 0 && r.Write.CanBePart()
+		canBePart = canBePart && r.FailFast == queue[0].FailFast && r.Term == queue[0].Term      // they share one attempt
 		canBePart = canBePart && (r.Kind != request.Read || r.Query.Kind() != command.Evaluated) // see joinReads
 		if !canBePart || writes > maxWriteBytes || queries > maxQueryBytes {
 			break

@@ -13,11 +13,13 @@ import (
 
 func (b *batch) endSequence(report engine.Report, transcript []byte) {
 	switch {
+	case report.Status == outcome.NotApplied && report.Reason < outcome.Cancelled && b.reqs[0].FailFast && !report.Rejected():
+		b.endAll(report, report.Outcome) // that was the one attempt of each
 	case report.Status == outcome.NotApplied || report.Status == outcome.Ahead && report.Unapplied:
 		// That is no answer for a part: it has a lease of its own, or an ID that others may have sent.
 		b.line.done(0)
 	case report.Status != outcome.Committed:
-		b.abandon(report.ID)
+		b.endAll(report, outcome.Outcome{Status: outcome.Unknown})
 	case len(transcript) == 0 && report.Result.N > 0: // as in the answer to FATE, which has little room
 		b.sequence, b.deadline = report.Outcome, max(b.deadline, b.up.engine.Now()+b.up.grace())
 		b.send(b.up.engine.Now(), lookUp(report.ID, request.Sequence(b.reqs).ResponseRoom), (*batch).answerParts)
@@ -32,15 +34,15 @@ func lookUp(id outcome.ID, room int32) *request.Request {
 	return &request.Request{Kind: request.Write, ID: id, Write: command.NewVoid(outcome.Cancelled), ResponseRoom: room}
 }
 
-// abandon finishes the parts of a sequence whose outcome is unknown.
-func (b *batch) abandon(sequence outcome.ID) {
+// endAll gives one outcome to the parts of a sequence that has not committed, or is not known to have.
+func (b *batch) endAll(sequence engine.Report, o outcome.Outcome) {
 	for i, part := range b.reqs {
 		if part.Kind == request.Read {
 			b.finishRead(part, false)
 			continue
 		}
-		id := cmp.Or(part.ID, command.PartID(sequence, i))
-		b.finishWrite(part, engine.Report{ID: id, Outcome: outcome.Outcome{Status: outcome.Unknown}}, nil)
+		id := cmp.Or(part.ID, command.PartID(sequence.ID, i))
+		b.finishWrite(part, engine.Report{ID: id, Outcome: o, Trouble: sequence.Trouble}, nil)
 	}
 	b.line.done(len(b.reqs))
 }
@@ -82,7 +84,7 @@ func (b *batch) recall() {
 		return
 	}
 	b.send(b.up.engine.Now(), lookUp(part.ID, 0), func(b *batch, report engine.Report, _ []byte) {
-		report.Err = nil // it is not about the write
+		report.Err, report.Unexecuted = nil, false // they are not about the write
 		b.endSingle(report, nil)
 	})
 }

@@ -1,0 +1,34 @@
+package proxy
+
+import (
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/model/command"
+	"github.com/tallyhoe/verdict/internal/model/request"
+	"github.com/tallyhoe/verdict/internal/model/syntax"
+)
+
+// shortestTimeout stands in for a shorter election timeout, which makes no round quicker.
+const shortestTimeout = 200 * time.Millisecond
+
+// overdueAt returns a test for the writes that are owed their answer before another round would give it. They are not sent.
+func (l *line) overdueAt(now time.Duration) func(*request.Request) bool {
+	e := l.batch.up.engine
+	timeout, elected := max(e.ElectionTimeout(), shortestTimeout), e.Elected(l.batch.group)
+	return func(r *request.Request) bool {
+		switch {
+		case !isWrite(r):
+			return false
+		case r.Came < l.cutoff:
+			return true
+		case r.FailFast:
+			return now-r.Came > timeout*5/4
+		}
+		// A thousand other writes take one round, but a long script ends its sequence.
+		return r.Came < elected && now-elected > timeout*5/4 && isScript(r.Write)
+	}
+}
+
+func isScript(w command.Write) bool {
+	return w.Kind() == command.General && syntax.Numbered(w.Call().Number()).IsScript()
+}

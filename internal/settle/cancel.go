@@ -1,0 +1,101 @@
+package settle
+
+import (
+	"github.com/tallyhoe/verdict/internal/model/outcome"
+)
+
+// A write that is open when its time runs out ends as unknown, and one that an election has caught is owed its verdict
+// within two timeouts. So the client cancels such a write shortly before. A cancellation passes the writes that wait for
+// the leader, and loses to those that do not. It is no attempt, so it goes beside the write, whose state does not change.
+// See journal/bugs/history-10-unknown-without-a-fault.md.
+
+// leapOfTerms is more elections than a write meets, and less than a restore or a lossy recovery adds to the term.
+const leapOfTerms = 512
+
+// cancelDue cancels the writes that are due, while a leader may be there to hear it.
+func (g *Group[T]) cancelDue(now Time) {
+	if g.cfg.Cancel == nil || !g.mayServe() {
+		return
+	}
+	// A backlog that moves briskly ends sooner without a second request for each write.
+	slow := (g.cfg.Impatient || g.cfg.Prompt) && 2*g.concluded < g.pending.len
+	caught := func(r *Request[T]) bool { return slow && r.elected != 0 && now-r.elected >= g.timeout()*5/4 }
+	if !caught(g.pending.first) && now < g.nextCancel {
+		return
+	}
+	g.nextCancel = never
+	for r := range g.pending.all() {
+		switch {
+		case r.Kind != Write || r.cancelledIn == g.route.term:
+		case r.Since != 0 && g.route.term >= r.Since+leapOfTerms:
+			// The write may have been lost, and only its own answer can say so.
+		case !caught(r) && now < g.lastMoment(r):
+			g.nextCancel = min(g.nextCancel, g.lastMoment(r))
+		case r.state == unopened && r.held:
+			r.Cancelled = true
+			g.refuse(now, r)
+		case r.state != unopened:
+			r.Cancelled, r.cancelledIn = true, g.route.term
+			g.serial++
+			g.cfg.Cancel(Ticket{Node: g.route.best().node, slot: r.slot, serial: g.serial}, r.ID)
+		default:
+			g.nextCancel = now // it may yet be sent
+		}
+	}
+}
+
+// lastMoment returns when r must be cancelled, if the answer is to come before its deadline.
+func (g *Group[T]) lastMoment(r *Request[T]) Time {
+	if r.Deadline == 0 {
+		return never
+	}
+	return r.Deadline - min(2*g.timeout(), (r.Deadline-r.Started)/2)
+}
+
+// tooLateToBegin reports whether an attempt would leave r in doubt, where without one it ends as not executed.
+func (g *Group[T]) tooLateToBegin(now Time, r *Request[T]) bool {
+	certain := r.Unapplied() || r.Kind == Write && g.cfg.Prompt && r.Unexecuted() && !r.Cancelled
+	return g.cfg.Cancel != nil && certain && r.Deadline != 0 && r.Deadline-now <= (r.Deadline-g.lastMoment(r))/2
+}
+
+// CancelAnswer reports what a node said to a cancellation from [Config.Cancel]. Nothing else about one need be reported.
+func (g *Group[T]) CancelAnswer(now Time, t Ticket, o outcome.Outcome) {
+	r := g.pending.find(t)
+	switch committed := o.Status == outcome.Committed; {
+	case r == nil:
+	case o.Reason == outcome.Cancelled, committed && r.Fresh:
+		g.Answer(now, t, o, 0)
+	case committed && r.at == 0:
+		// Only the write itself can show that the ID is not another command's.
+		g.dispatch(now, r)
+		g.ask()
+	}
+}
+
+// mayServe reports whether the best node is thought to have a way to a leader.
+func (g *Group[T]) mayServe() bool {
+	p := g.route.best()
+	return g.route.leader != 0 && p.usable() && !p.leaderless
+}
+
+// Trouble returns the likeliest reason why a request has had no answer by now.
+func (g *Group[T]) Trouble(now Time) outcome.Reason {
+	switch {
+	case g.mayServe() && (g.progress >= g.resumed || now-g.resumed > 2*g.timeout()):
+		return outcome.Overloaded
+	case g.route.mostReplicasSilent(), g.cutOff > max(g.progress, now-2*g.timeout()):
+		return outcome.CutOff
+	}
+	return outcome.NoLeader
+}
+
+// Unexecuted reports whether no attempt that this request has made can have taken effect. Others may have used its ID.
+func (r *Request[T]) Unexecuted() bool { return r.unexecuted == r.Attempts }
+
+// noteUnexecuted takes the news that a node has not executed what t names, and never will. A write that is not Fresh is never
+// asked about, so t names an attempt, and each has one answer at most.
+func (r *Request[T]) noteUnexecuted(t Ticket) {
+	if r != nil && r.Kind == Write && !r.Fresh {
+		r.unexecuted++
+	}
+}
