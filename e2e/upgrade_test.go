@@ -22,7 +22,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
-var upgradeFrom = flag.String("upgrade-from", "", "the absolute path of a verdict command that was built from 7ce2934a")
+var upgradeFrom = flag.String("upgrade-from", "", "the absolute path of a verdict command that was built from 7ce2934a or d0d74786")
 
 // buildWithLevels builds today's source as a release that supports other levels.
 func buildWithLevels(name string, oldest, newest cluster.Level) (string, error) {
@@ -131,6 +131,8 @@ func TestARollingUpgradeWithARollbackFailsNoCall(t *testing.T) {
 	earlier, later := earlierRelease(t), binary(t)
 	o := operate(t, local.Config{Nodes: 5, NodeBinary: earlier})
 	n, ty, finishSale := o.Nodes(), o.tally(), o.recordSale()
+	first := o.status().Level
+	same(t, first < cluster.NewestLevel, true)
 	expectLevel := func(level cluster.Level) {
 		t.Helper()
 		ty.advance()
@@ -151,11 +153,11 @@ func TestARollingUpgradeWithARollbackFailsNoCall(t *testing.T) {
 	o.refuses("n4 does not answer", "upgrade", "finalize")
 	o.startWith(earlier, n[3])
 	o.refuses("n4 supports only up to level", "upgrade", "finalize")
-	expectLevel(cluster.OldestLevel)
+	expectLevel(first)
 	o.roll(earlier, n[0], n[1], n[2], n[4])
 	must(t, n[0].Wipe())
 	o.startWith(later, n[0])
-	expectLevel(cluster.OldestLevel)
+	expectLevel(first)
 
 	o.roll(later, n[1:]...)
 	for range 2 {
