@@ -142,11 +142,13 @@ func TestANetworkThatIsDownIsProbedOnceInTwoSeconds(t *testing.T) {
 }
 
 // On another system too, the client cannot see what TCP has acknowledged.
-func TestAWriteCommitsThoughItsDeadConnectionsHideTheirSockets(t *testing.T) {
+func TestAWriteCommitsPromptlyThoughItsDeadConnectionsHideTheirSockets(t *testing.T) {
 	t.Parallel()
 	c := newNATClientOn(t, 1, func(conn net.Conn) net.Conn { return struct{ net.Conn }{conn} })
 	c.forget(t)
-	expect(t, c.Set(ctx, "seat", "ann", 0), client.Committed, true, nil)
+	short, cancel := context.WithTimeout(ctx, 1500*time.Millisecond)
+	defer cancel()
+	expect(t, c.Set(short, "seat", "ann", 0), client.Committed, true, nil)
 }
 
 // The connections die behind a TCP proxy, which goes on acknowledging. To the client, that is just how frozen nodes look.

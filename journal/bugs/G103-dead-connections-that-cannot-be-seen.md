@@ -18,4 +18,4 @@ The cost is that such clients each make one handshake in 2 s while all nodes are
 
 **What stays.** A TCP proxy that the client does not know of acknowledges as a frozen node does. Probing then too would bring back those handshakes for every client.
 
-**Tests.** TestAWriteCommitsThoughItsDeadConnectionsHideTheirSockets fails without the fix. The marked test shows the rest.
+**Tests.** TestAWriteCommitsPromptlyThoughItsDeadConnectionsHideTheirSockets fails without the fix. The marked test shows the rest.
