@@ -80,3 +80,43 @@ v.close();
 	proxy := startSidecar(t, startCluster(t, local.Config{Nodes: 1}))
 	same(t, output(t, "", argv[0], argv[1], proxy.url()), "true 64\n")
 }
+
+// Debian's redis-py is too old to have a choice, so the program gives it one.
+func TestThePythonPackageIgnoresTheChoiceOfProtocol(t *testing.T) {
+	t.Parallel()
+	argv := inPython(t, tempFile(t, "program.py", `
+import redis, sys, verdict
+def hold(**options):
+    for query, choice in ("", {}), ("", {"protocol": 3}), ("?protocol=3", {}):
+        print(verdict.Verdict(sys.argv[1] + query, timeout=60, **choice, **options).hold(verdict.new_id(), "ann", 1000).won)
+class Newer(redis.Connection):
+    def __init__(self, **options):
+        assert options.get("protocol", 3) == 2
+        if old: del options["protocol"]
+        super().__init__(**options)
+hold()
+old, redis.__version__ = redis.__version__.startswith("4."), "8.0.0"
+hold(connection_class=Newer)
+`))
+	proxy := startSidecar(t, startCluster(t, local.Config{Nodes: 1, Groups: 1}))
+	same(t, output(t, "", argv[0], append(argv[1:], proxy.url())...), strings.Repeat("True\n", 6))
+}
+
+func TestThePackagesTellWhoWonBehindTheOptionsOfARequest(t *testing.T) {
+	t.Parallel()
+	proxy := startSidecar(t, startCluster(t, local.Config{Nodes: 1, Groups: 1}))
+	expectOfPackages(t, `
+v = verdict.Verdict(args[0], timeout=60)
+for buyer in "ann", "bob":
+    while isinstance(o := v.write("FAILFAST", "SET", "python", buyer, "NX", "GET"), verdict.NotApplied): pass
+    print(o.won)
+`, `
+const v = new verdict.Verdict(args[0], { timeoutMs: 60_000 });
+for (const buyer of ["ann", "bob"]) {
+  let o;
+  do o = await v.write(["FAILFAST", "SET", "node", buyer, "NX", "GET"]); while (o.status === "not-applied");
+  console.log(o.won);
+}
+v.close();
+`, "true\nfalse\n", proxy.url())
+}

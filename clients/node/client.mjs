@@ -313,7 +313,8 @@ function ifHeld(seats, token, verb, ...args) {
  */
 function won(write, result) {
   const name = String(write[0]).toUpperCase();
-  if (name === "SINCE") return won(write.slice(2), result);
+  if (name === "FAILFAST") return won(write.slice(1), result);
+  if (name === "SINCE" || name === "TERM") return won(write.slice(2), result);
   if (name === "INCREX") return String(result[1]) !== "0";
   let held = true, givesOld = name === "GETSET";
   for (let i = 3; name === "SET" && i < write.length; i++) {

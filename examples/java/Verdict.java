@@ -195,7 +195,8 @@ final class Verdict {
     private static boolean won(List<?> write, Object result) {
         if (result instanceof Connection.ErrorReply) return false;
         var words = write.stream().map(word -> word.toString().toUpperCase(Locale.ROOT)).toList();
-        if (words.get(0).equals("SINCE")) return won(write.subList(2, write.size()), result);
+        if (words.get(0).equals("FAILFAST")) return won(write.subList(1, write.size()), result);
+        if (words.get(0).equals("SINCE") || words.get(0).equals("TERM")) return won(write.subList(2, write.size()), result);
         if (words.get(0).equals("INCREX")) return !((List<?>) result).get(1).toString().equals("0");
         boolean held = true, givesOld = words.get(0).equals("GETSET");
         for (int i = 3; words.get(0).equals("SET") && i < words.size(); i++) {

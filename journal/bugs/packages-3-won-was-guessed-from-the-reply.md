@@ -18,3 +18,4 @@ The whole fix is to keep the fact in the outcome. That needs new codes in snapsh
 **Cost.** The rule stands in four languages, and one table of cases keeps them alike.
 
 **Test.** TestClientsOfAllLanguagesWorkTogether, "writes whose loss is not null or 0".
+A model that tested this fix saw that it missed a write behind `FAILFAST`. TestThePackagesTellWhoWonBehindTheOptionsOfARequest has that case.

@@ -9,7 +9,7 @@ from typing import Any
 
 import redis
 from redis.backoff import NoBackoff
-from redis.connection import DefaultParser
+from redis.connection import DefaultParser, parse_url
 from redis.retry import Retry
 
 from .model import Committed, NotApplied, Outcome, Position, Refused, Trimmed, Unavailable, Unknown
@@ -34,7 +34,12 @@ class Connections:
     def __init__(self, url: str, timeout: float, options: dict[str, Any]) -> None:
         self._timeout = timeout
         options = dict(options, socket_timeout=timeout, retry=Retry(NoBackoff(), 0), encoding_errors="surrogateescape", parser_class=_Parser)
-        self._settings = redis.ConnectionPool.from_url(url, decode_responses=True, **options)
+        # As in from_url, the URL overrides the options, except for the class of the connections.
+        options |= {k: v for k, v in parse_url(url).items() if k != "connection_class" or k not in options}
+        options["protocol"] = 2  # all that _Parser reads
+        if int(redis.__version__.split(".")[0]) < 5:
+            del options["protocol"]  # it knows no other
+        self._settings = redis.ConnectionPool(decode_responses=True, **options)
         self._idle: list[redis.Connection] = []  # append and pop are atomic
         self._closed = False
 
@@ -118,8 +123,8 @@ def _won(write: tuple[Word, ...], result: Any) -> bool:
     """Tells whether a write's condition held. Most say null or 0 if it did not, but a few give the old value."""
     words = (word.decode(errors="surrogateescape") if isinstance(word, bytes) else str(word) for word in write)
     name = next(words).upper()
-    if name == "SINCE":
-        return _won(write[2:], result)
+    if name in ("SINCE", "FAILFAST", "TERM"):
+        return _won(write[1 if name == "FAILFAST" else 2:], result)
     if name == "INCREX":
         return result[1] not in (0, "0")
     held, gives_old = True, name == "GETSET"
