@@ -108,6 +108,8 @@ elseif step == 'void' and (state == 'lock' or not state) then
   call('SET', mark, step)
   if state then call('DEL', note) end
 end
+-- The lock may be days old, or an older gateway's, and a sold part without a note would look lost once it is deleted.
+if step == 'sold' and (state == 'lock' or state == 'sold') then leaveNote(list, ARGV[4]) end
 if step ~= 'sold' and state == 'sold' or step == 'lock' and state == 'void' then
   step, at = state, 0
 elseif step == 'lock' and at == #parts then

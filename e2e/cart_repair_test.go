@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/tallyhoe/verdict/internal/lab/local"
+	"github.com/tallyhoe/verdict/internal/lab/mark"
 )
 
 // A tornCart has a seat, units and a further seat, in three tags.
@@ -20,6 +21,13 @@ type tornCart struct {
 func (c tornCart) keys() (first, pool, last string) {
 	return "{" + c.name + ":a}:1", "{" + c.name + ":b}", "{" + c.name + ":c\xf3}:1"
 }
+
+func (c tornCart) wasSold() bool { return c.kept[0] == 2 || slices.Contains(c.kept[1:], 3) }
+
+// isHalfSold reports whether c was sold, and a part has lost even its lock.
+func (c tornCart) isHalfSold() bool { return c.wasSold() && slices.Min(c.kept[1:]) < 2 }
+
+func (c tornCart) canBeMended() bool { return !c.isHalfSold() }
 
 func (c tornCart) opening() []any {
 	first, pool, last := c.keys()
@@ -73,13 +81,16 @@ func endCarts(c *conn, steps [][]any) map[any]any {
 	return results
 }
 
-// writeTornCarts leaves a cart in each state that a copy of its four groups at different instants can have.
-func writeTornCarts(c *conn) (carts []tornCart) {
+// writeTornCarts leaves a cart in each state that a copy of its four groups at different instants can have, if it is wanted.
+func writeTornCarts(c *conn, wanted func(tornCart) bool) (carts []tornCart) {
 	var holds [][]any
 	var rounds [2][][]any
 	for i := range 3 * 4 * 4 * 4 {
 		kept := [4]int{i / 64, i / 16 % 4, i / 4 % 4, i % 4}
 		cart := tornCart{fmt.Sprintf("c%d%d%d%d", kept[0], kept[1], kept[2], kept[3]), kept}
+		if !wanted(cart) {
+			continue
+		}
 		carts = append(carts, cart)
 		first, pool, last := cart.keys()
 		tags := []string{strings.TrimSuffix(first, ":1"), pool, strings.TrimSuffix(last, ":1")}
@@ -104,7 +115,7 @@ func writeTornCarts(c *conn) (carts []tornCart) {
 }
 
 // expectWholeCarts does what the gateways do: it finishes the open carts, and repeats each call.
-func expectWholeCarts(t *testing.T, c *conn, carts []tornCart, undone ...string) {
+func expectWholeCarts(t mark.Test, c *conn, carts []tornCart) {
 	var open, again, reads [][]any
 	for _, row := range c.served("SCANV", 0, "MATCH", "{carts:3}:open:*").([]any)[2].([]any) {
 		open = append(open, []any{"{carts:3}", "resume", strings.TrimPrefix(row.([]any)[0].(string), "{carts:3}:open:")})
@@ -123,9 +134,8 @@ func expectWholeCarts(t *testing.T, c *conn, carts []tornCart, undone ...string)
 				sold++
 			}
 		}
-		wasSold := cart.kept[0] == 2 || slices.Contains(cart.kept[1:], 3)
 		want, result := 0, "void"
-		if wasSold && !slices.Contains(undone, cart.name) || !wasSold && !slices.Contains(cart.kept[1:], 0) {
+		if cart.wasSold() || !slices.Contains(cart.kept[1:], 0) {
 			want, result = 3, "sold"
 		}
 		if cart.kept == [4]int{0, 1, 1, 1} { // only the repeated call begins it
@@ -137,15 +147,11 @@ func expectWholeCarts(t *testing.T, c *conn, carts []tornCart, undone ...string)
 	}
 }
 
-func TestARestoreLeavesEachCartWholeOrAbsent(t *testing.T) {
+func TestARestoreEndsTheLocksOfTornCarts(t *testing.T) {
 	t.Parallel()
 	o, path := operate(t, local.Config{Nodes: 1, Groups: 4}), filepath.Join(t.TempDir(), "backup")
 	c := dial(t, o.Node("n1").Addr)
-	carts := writeTornCarts(c)
-	// These parts were copied while an earlier buyer still held them.
-	c.served("SET", "{c2330:c\xf3}:1", "bob")
-	c.served("RESERVE", "{c0303:b}", "bob", 3, "PX", 600000, "LIMIT", 3)
-	c.served("SET", "{old}/cart:old", "lock")
+	carts := writeTornCarts(c, tornCart.canBeMended)
 	// These were whole, and the application has deleted some or all of their shows.
 	gone := []any{"{some:a}:1", "{some:a}/cart:some", "{carts:3}:order:some", "{all:a}:1", "{all:a}/cart:all"}
 	servedTogether(c, [][]any{{"SET", "{some:a}:1", "some"}, {"SET", "{some:b}:1", "some"}, {"SET", "{all:a}:1", "all"}})
@@ -158,25 +164,137 @@ func TestARestoreLeavesEachCartWholeOrAbsent(t *testing.T) {
 
 	o = operate(t, local.Config{Nodes: 1, Groups: 4, Backup: path})
 	c = dial(t, o.Node("n1").Addr)
-	expectWholeCarts(t, c, carts, "c2330", "c0303")
-	same(t, c.served("GET", "{c2330:c\xf3}:1"), "bob")
-	same(t, c.served("POOL", "{c0303:b}"), []any{3, 0, 3})
-	same(t, c.served("POOL", "{c2303:b}"), []any{0, 2, 0})
+	expectWholeCarts(t, c, carts)
 	for _, key := range gone {
 		same(t, c.served("EXISTS", key), 0)
 	}
 	same(t, c.served("GET", "{some:b}:1"), "sold:some")
-	same(t, string(o.run("repair-carts", "--json")), `{"unknown":["old"]}`+"\n")
+	same(t, string(o.run("repair-carts", "--json")), "{}\n")
 }
 
-func TestALossyRecoveryLeavesEachCartWholeOrAbsent(t *testing.T) {
+func TestALossyRecoveryEndsTheLocksOfTornCarts(t *testing.T) {
 	heavy(t)
 	t.Parallel()
 	o := operate(t, local.Config{Nodes: 5, Groups: 1})
-	carts := writeTornCarts(dial(t, o.Node("n1").Addr))
+	carts := writeTornCarts(dial(t, o.Node("n1").Addr), tornCart.canBeMended)
 	o.sellEverywhere("seat") // so the survivors have the carts too
 	o.setPlacementApart()
 	o.loseDataGroups(o.Nodes()[2:5]...)
 	o.finishRecovery()
 	expectWholeCarts(t, dial(t, o.Node("n1").Addr), carts)
+}
+
+func TestARepairMakesHalfSoldCartsWhole(t *testing.T) {
+	t.Parallel()
+	open := mark.OpenBug(t, "guards-7", "want 3 parts sold")
+	o := operate(t, local.Config{Nodes: 1, Groups: 4})
+	c := dial(t, o.Node("n1").Addr)
+	carts := writeTornCarts(c, tornCart.isHalfSold)
+	_, _ = o.Run(bounded(t), "repair-carts") // it fails for as long as it only names them
+	expectWholeCarts(open, c, carts)
+}
+
+func TestARepairNamesEachHalfSoldCartUntilItIsSettled(t *testing.T) {
+	t.Parallel()
+	o := operate(t, local.Config{Nodes: 1, Groups: 4})
+	c := dial(t, o.Node("n1").Addr)
+	carts := writeTornCarts(c, tornCart.isHalfSold)
+	c.served("SET", "{old}/cart:old", "lock") // with no note
+	names, settle := []string{"old"}, [][]any{{"SET", "{old}/cart:old", "sold"}}
+	for _, cart := range carts {
+		names = append(names, cart.name)
+		first, pool, last := cart.keys()
+		for _, key := range []string{first, pool, last} {
+			settle = append(settle, []any{"SET", strings.TrimSuffix(key, ":1") + "/cart:" + cart.name, "sold"})
+		}
+	}
+	for range 2 {
+		out, err := o.Run(bounded(t), "repair-carts")
+		for _, name := range names {
+			if err == nil || !strings.Contains(string(out), "Cart "+name+" MAY BE HALF SOLD") {
+				t.Fatalf("want a failure that names %s, got %v: %s", name, err, out)
+			}
+		}
+	}
+	servedTogether(c, settle)
+	same(t, string(o.run("repair-carts", "--json")), "{}\n")
+}
+
+func TestARepairChangesNothingThatIsSettled(t *testing.T) {
+	t.Parallel()
+	o := operate(t, local.Config{Nodes: 1, Groups: 4})
+	c := dial(t, o.Node("n1").Addr)
+	// begin holds the items, and takes so many steps. An item that is only a tag is a pool.
+	begin := func(cart string, steps int, items ...string) []any {
+		step := []any{"{carts:3}", "open", cart}
+		for _, item := range items {
+			if strings.HasSuffix(item, "}") {
+				c.served("RESERVE", item, cart, 2, "PX", 600000, "LIMIT", 2)
+				step = append(step, item, 2)
+			} else {
+				c.served("SET", item, cart)
+				step = append(step, item, "seat")
+			}
+		}
+		for range steps {
+			step = cartSteps(c, [][]any{step})[0].([]any)
+		}
+		return step
+	}
+	end := func(step []any) { same(t, endCarts(c, [][]any{step})[step[2]], "sold") }
+	buy := func(cart string, items ...string) { end(begin(cart, 0, items...)) }
+	remove := func(keys ...string) {
+		for _, key := range keys {
+			c.served("DEL", key)
+		}
+	}
+	lose := func(cart, tag string) { remove(tag+":1", tag+"/cart:"+cart, "verdict/cart:"+cart+":"+tag) }
+
+	// carts-4: a lock has no note, since an older gateway took it, or long ago. The cart is sold, and the show deleted.
+	step := begin("dee", 3, "{4a}:1", "{4b}:1")
+	remove("verdict/cart:dee:{4a}")
+	end(step)
+	remove("{4a}:1", "{4a}/cart:dee")
+	if out, err := o.Run(bounded(t), "repair-carts", "--json"); err != nil || string(out) != "{}\n" {
+		t.Errorf("with no loss, the repair says %s (%v)", out, err)
+	}
+	// The same, but only older gateways met the part. That looks just like a loss.
+	buy("eve", "{5a}:1", "{5b}:1")
+	lose("eve", "{5a}")
+
+	// carts-1: a refunded cart's units are another's, and its lost seat is held.
+	buy("zoe", "{1a}:1", "{1b}")
+	c.served("REFUND", "{1b}", 2)
+	buy("cy", "{1b}")
+	lose("zoe", "{1a}")
+	c.served("SET", "{1a}:1", "dan")
+
+	// carts-2: a lost seat was sold, refunded and sold again.
+	buy("ann", "{2a}:1", "{2b}:1")
+	remove("{2b}:1")
+	buy("bob", "{2a}:1", "{2b}:2")
+	lose("ann", "{2a}")
+	lose("bob", "{2a}")
+	// Another refunded cart is back at its lock.
+	begin("fay", 4, "{6a}:1", "{6b}:1")
+	cartSteps(c, [][]any{{"{carts:3}", "close", "fay", "sold"}})
+	remove("{6a}:1")
+
+	// carts-3: a paid cart's lost seat has the lock of a void one.
+	buy("gus", "{3a}:1", "{3b}:2")
+	lose("gus", "{3a}")
+	begin("yan", 2, "{3a}:1", "{3b}:1")
+	cartSteps(c, [][]any{{"{carts:3}", "close", "yan", "void"}})
+
+	if out, err := o.Run(bounded(t), "repair-carts"); err == nil || !strings.Contains(err.Error(), "6 of the carts may be half sold") {
+		t.Errorf("the repair says %s (%v)", out, err)
+	}
+	for seat, want := range map[string]any{
+		"{1a}:1": "dan", "{2a}:1": nil, "{2b}:2": "sold:bob", "{3a}:1": nil, "{3b}:2": "sold:gus", "{4a}:1": nil, "{5a}:1": nil, "{6b}:1": "lock:fay",
+	} {
+		if got := c.served("GET", seat); got != want {
+			t.Errorf("%s is %v, want %v", seat, got, want)
+		}
+	}
+	same(t, c.served("POOL", "{1b}"), []any{2, 2, 0})
 }

@@ -91,7 +91,7 @@ It is refused unless this machine's clock and those of the nodes agree within a 
 			r.explainSilence(cmd.Context(), cmd.ErrOrStderr())
 		}
 		if slices.ContainsFunc(recoveries, func(x server.Recovery) bool { return !x.Lossless && x.Outcome == "recovered" }) {
-			if unrepaired := r.repairCartsAfter(cmd, max(r.timeout/4, 10*time.Second), "", 0); len(req.Groups) == 0 {
+			if unrepaired := r.repairCartsAfter(cmd, max(r.timeout/4, 10*time.Second), "", 0); len(req.Groups) == 0 || errors.Is(unrepaired, errHalfSold) {
 				err = errors.Join(err, unrepaired)
 			} else if unrepaired != nil { // the groups that were not named may well be down
 				fmt.Fprintln(cmd.ErrOrStderr(), unrepaired)

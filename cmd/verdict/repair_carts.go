@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -16,13 +17,13 @@ import (
 func init() {
 	cmd := &cobra.Command{
 		Use:   "repair-carts",
-		Short: "Make each cart whole or absent after a loss of writes",
-		Long: `Make each cart whole or absent. 'verdict restore' and 'verdict recover --accept-data-loss'
-do this as their last step, so you need it only if that step failed or was interrupted.
-Every group must serve. Do not run two at once.
+		Short: "End stranded locks and name half-sold carts after a loss of writes",
+		Long: `End the locks that a loss of writes has stranded, and name the carts that it has left
+half sold. 'verdict restore' and 'verdict recover --accept-data-loss' do this as their
+last step. Every group must serve.
 
-A cart that is sold anywhere gets its lost seats and units back. If another buyer has
-any of them, the whole cart becomes void, and is named: its buyer may have paid.`,
+It never takes a seat or a unit, and never frees one that is sold. It fails for as long as
+a cart is left for you to settle. docs/lost-majority.md says how.`,
 		Args: cobra.NoArgs,
 	}
 	r := newRemote(cmd)
@@ -33,7 +34,7 @@ any of them, the whole cart becomes void, and is named: its buyer may have paid.
 		} else if !printCarts(cmd.OutOrStdout(), report) && err == nil {
 			fmt.Fprintln(cmd.OutOrStdout(), "No cart needs repair.")
 		}
-		return err
+		return errors.Join(err, unsettledCarts(report))
 	}
 	root.AddCommand(cmd)
 }
@@ -60,19 +61,32 @@ func (r remote) repairCartsAfter(cmd *cobra.Command, wait time.Duration, cluster
 	if err != nil {
 		return fmt.Errorf("do not repeat the %s for this, but carts may be half sold; once every group serves, run 'verdict repair-carts': %w", cmd.Name(), err)
 	}
+	if err := unsettledCarts(report); err != nil {
+		return fmt.Errorf("do not repeat the %s for this, but %w", cmd.Name(), err)
+	}
 	return nil
 }
 
+var errHalfSold = errors.New("may be half sold; settle them as docs/lost-majority.md says, and check with 'verdict repair-carts'")
+
+func unsettledCarts(r carts.Report) error {
+	if len(r.Unsettled) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%d of the carts %w", len(r.Unsettled), errHalfSold)
+}
+
 func printCarts(w io.Writer, r carts.Report) (printed bool) {
-	changed := len(r.Sold) + len(r.Void) + len(r.Undone) + len(r.Reopened)
+	changed := len(r.Sold) + len(r.Void) + len(r.Reopened)
 	if changed > 0 {
-		fmt.Fprintf(w, "Carts repaired: %d sold, %d void, %d left for the gateways to finish.\n", len(r.Sold), len(r.Void)+len(r.Undone), len(r.Reopened))
+		fmt.Fprintf(w, "Carts repaired: %d sold, %d void, %d left for the gateways to finish.\n", len(r.Sold), len(r.Void), len(r.Reopened))
 	}
-	for _, name := range r.Undone {
-		fmt.Fprintf(w, "Cart %s WAS SOLD AND IS NOW VOID: a part was lost, and another buyer has it. Refund its payment.\n", name)
+	for _, c := range r.Unsettled {
+		if c.Parts == "" {
+			fmt.Fprintf(w, "Cart %s MAY BE HALF SOLD. Its record is lost, and its locked seats have the value lock:%[1]s.\n", c.Name)
+		} else {
+			fmt.Fprintf(w, "Cart %s MAY BE HALF SOLD. It had %s\n", c.Name, c.Parts)
+		}
 	}
-	for _, name := range r.Unknown {
-		fmt.Fprintf(w, "Cart %s CANNOT BE REPAIRED: an older gateway locked it, and its record is lost. Sell or delete its seats, which have the value lock:%[1]s.\n", name)
-	}
-	return changed+len(r.Unknown) > 0
+	return changed+len(r.Unsettled) > 0
 }

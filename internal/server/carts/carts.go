@@ -1,15 +1,16 @@
-// Package carts makes each cart whole or absent after a cluster has lost writes.
+// Package carts ends the locks that a loss of writes has stranded, and names the carts that it has left half sold.
 //
 // A restore, a salvage or a lossy recovery leaves each group at another instant of the old history, and a cart spans groups.
-// The steps of client/cart.lua assume that no mark is ever lost, so they cannot mend that. These rules do:
+// The steps of client/cart.lua assume that no mark is ever lost, so they cannot mend that.
 //
-//  1. A record that says void makes every part void.
-//  2. Otherwise a sold record or part proves that the cart was sold, and the parts that were lost are sold again.
-//     A key that is absent may instead have been deleted with its show. [cart.explainAbsences] tells which.
-//  3. If another buyer has some of such a part, the cart becomes void. Its record says so first, so a second run goes on by rule 1.
-//  4. Any other cart with a lock is undecided. It gets its record back, and the gateways finish it.
+// Only a lock says who has a part's seats and units now. A sold part may since have been refunded, and an absent one
+// sold to another buyer or deleted, and none of that shows in the cart's keys. So no part is changed unless it is locked:
 //
-// Without a loss, they write only what the cart's own steps would. So a repair may run at any time, but only one at once.
+//  1. If the record or a part says sold, the locks are sold, unless a seat shows that the cart was refunded.
+//  2. If the record says void, they are released.
+//  3. If nothing is left of a decision, the cart gets its record back, and the gateways finish it.
+//
+// Every other torn cart is the operator's to settle. These are writes that the cart's own steps would make, so a repair may run at any time.
 package carts
 
 import (
@@ -27,13 +28,18 @@ import (
 //go:embed repair.lua
 var repairScript string
 
-// A Report names the carts that a repair has changed, or could not.
+// A Report names the carts that a repair has mended, or could not.
 type Report struct {
-	Sold     []string `json:"sold,omitempty"`
-	Void     []string `json:"void,omitempty"`
-	Undone   []string `json:"undone,omitempty"` // were sold, and are now void
-	Reopened []string `json:"reopened,omitempty"`
-	Unknown  []string `json:"unknown,omitempty"` // have a lock, and their contents are lost
+	Sold      []string    `json:"sold,omitempty"`
+	Void      []string    `json:"void,omitempty"`
+	Reopened  []string    `json:"reopened,omitempty"`
+	Unsettled []Unsettled `json:"unsettled,omitempty"`
+}
+
+// An Unsettled cart needs the operator, who knows what was paid and refunded.
+type Unsettled struct {
+	Name  string `json:"name"`
+	Parts string `json:"parts,omitempty"` // as in its record; empty if only a lock is left
 }
 
 // Repair mends the carts of a cluster with so many groups. It connects with copies of to.
@@ -43,7 +49,7 @@ func Repair(ctx context.Context, to engine.PlainConn, groups int) (r Report, err
 	defer s.Close()
 	for _, name := range slices.Sorted(maps.Keys(found)) {
 		if c := found[name]; c == nil {
-			r.Unknown = append(r.Unknown, name)
+			r.Unsettled = append(r.Unsettled, Unsettled{Name: name})
 		} else if failure := s.repair(ctx, c, &r); failure != nil {
 			return r, errors.Join(err, fmt.Errorf("cart %s: %w", name, failure))
 		}
@@ -55,56 +61,47 @@ func (s *store) repair(ctx context.Context, c *cart, r *Report) error {
 	if err := s.readStates(ctx, c); err != nil || !c.isTorn() {
 		return err
 	}
-	switch wasSold := slices.Contains(c.marks, "sold"); {
-	case c.record == "void" && wasSold:
-		r.Undone = append(r.Undone, c.name)
+	switch {
 	case c.record == "void":
-		r.Void = append(r.Void, c.name)
-	case c.record != "sold" && !wasSold:
-		r.Reopened = append(r.Reopened, c.name)
-		return s.setRecord(ctx, c, "open")
-	default:
-		err := s.sell(ctx, c)
-		if err == nil {
+		if !c.has("sold") {
+			r.Void = append(r.Void, c.name)
+			return s.eachPart(ctx, c, "lock", "void")
+		}
+	case c.record == "sold" || c.has("sold"):
+		err := s.eachPart(ctx, c, "sold", "check")
+		if refusal, _ := err.(engine.ServerError); refusal.Code() == "REFUNDED" {
+			break
+		} else if err != nil {
+			return err
+		}
+		// Even if a part is missing, or a gateway that met the gap would release these.
+		if err := s.eachPart(ctx, c, "lock", "sold"); err != nil {
+			return err
+		}
+		if !c.lacksPart() {
 			r.Sold = append(r.Sold, c.name)
+			return nil
 		}
-		if refusal, _ := err.(engine.ServerError); refusal.Code() != "TAKEN" {
-			return err
-		}
-		if err := s.setRecord(ctx, c, "void"); err != nil {
-			return err
-		}
-		r.Undone = append(r.Undone, c.name)
+	case c.record != deleted && !c.has(deleted): // a deleted key may have said sold
+		r.Reopened = append(r.Reopened, c.name)
+		return s.step(ctx, c, c.list, "reopen", 0)
 	}
-	return s.setParts(ctx, c, "void")
+	r.Unsettled = append(r.Unsettled, Unsettled{c.name, c.parts})
+	return nil
 }
 
-// sell first makes sure of a record, by which a second run would find the cart.
-func (s *store) sell(ctx context.Context, c *cart) error {
-	if err := s.setRecord(ctx, c, "open"); err != nil {
-		return err
-	}
-	if err := s.setParts(ctx, c, "sold"); err != nil {
-		return err
-	}
-	return s.setRecord(ctx, c, "sold")
-}
-
-func (s *store) write(ctx context.Context, c *cart, tag, step, operand string) error {
-	_, err := s.one(ctx, "EVAL", repairScript, "1", tag, step, c.name, operand, c.list, c.parts, fmt.Sprint(max(c.noteTTL.Milliseconds(), 1)))
+func (s *store) step(ctx context.Context, c *cart, tag, step string, part int) error {
+	_, err := s.one(ctx, "EVAL", repairScript, "1", tag, step, c.name, c.parts, strconv.Itoa(part))
 	return err
 }
 
-func (s *store) setRecord(ctx context.Context, c *cart, state string) error {
-	return s.write(ctx, c, c.list, "record", state)
-}
-
-func (s *store) setParts(ctx context.Context, c *cart, state string) error {
+// eachPart takes a step in each part that has the given mark.
+func (s *store) eachPart(ctx context.Context, c *cart, mark, step string) error {
 	for i, tag := range c.tags {
-		if c.marks[i] == deleted {
+		if c.marks[i] != mark {
 			continue
 		}
-		if err := s.write(ctx, c, tag, state, strconv.Itoa(i+1)); err != nil {
+		if err := s.step(ctx, c, tag, step, i+1); err != nil {
 			return err
 		}
 	}

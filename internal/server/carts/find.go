@@ -26,19 +26,16 @@ type cart struct {
 	// The states of its record and of each part. That of a key that was lost, or is not yet written, is empty.
 	record string
 	marks  []string
-
-	noteTTL time.Duration // the longest that any of its notes has left
 }
 
-// deleted is the state of a key that the application has removed. A repair does not bring it back.
+// deleted is the state of a key that the application has removed. Its absence is no loss.
 const deleted = "deleted"
 
 // explainAbsences is given the time to live of the record's note and of each part's, which is negative for an absent one.
 // A key is written with its note, so both are lost together. The notes of a cart expire at about the same time.
 // Once they may have, only a cart that was caught midway is taken to have lost anything.
 func (c *cart) explainAbsences(notes []time.Duration) {
-	c.noteTTL = slices.Max(notes)
-	recent := c.noteTTL > 24*time.Hour || c.record == "open" || slices.Contains(c.marks, "lock")
+	recent := slices.Max(notes) > 24*time.Hour || c.record == "open" || c.has("lock")
 	if c.record == "" && (notes[0] > 0 || !recent) {
 		c.record = deleted
 	}
@@ -50,18 +47,19 @@ func (c *cart) explainAbsences(notes []time.Duration) {
 	}
 }
 
+func (c *cart) has(mark string) bool { return slices.Contains(c.marks, mark) }
+
+func (c *cart) lacksPart() bool { return c.has("") || c.has("void") }
+
 // isTorn reports whether the gateways might not bring c to a true end.
 func (c *cart) isTorn() bool {
-	has := func(state string) bool { return slices.Contains(c.marks, state) }
 	switch c.record {
 	case "sold":
-		return has("") || has("void") || has("lock")
-	case "open":
-		return has("sold") && (has("") || has("void"))
-	case deleted:
-		return has("lock") || has("sold") && (has("") || has("void"))
+		return c.has("lock") || c.lacksPart()
+	case "void":
+		return c.has("lock") || c.has("sold")
 	}
-	return has("sold") || has("lock")
+	return c.has("lock") && c.record != "open" || c.has("sold") && c.lacksPart()
 }
 
 var (
