@@ -8,7 +8,7 @@
 
 **Cause.** Not traced. Probably that of [history-13](history-13-late-verdicts-with-many-holds-pending.md).
 
-**Not mended.**
+**Not mended.** After the fix of [history-9](history-9-verdicts-waited-behind-scripts.md), the finder's script had 62 late verdicts of 203, the last after 1,379 ms. That was one run on five cores, where the finder had eight.
 
 **The test** has 24 such values, on links of 125 Mbit/s with one queue. A verdict takes 680 ms; with values of 1 kB, none is late. So it shows a shortage of bandwidth, where the first case had none.
-After the fix of [history-9](history-9-verdicts-waited-behind-scripts.md), 100 values on real processes and loopback gave no late verdict in five runs. That trial was not the finder's script, and was not run on the earlier code, so it does not show a fix.
+A simpler test on real processes, with one value on each of 100 connections, had no late verdict in five runs, and was dropped.

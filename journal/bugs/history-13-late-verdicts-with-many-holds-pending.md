@@ -8,6 +8,6 @@
 
 **Cause.** Not traced. It seems that more is forwarded to the new leader than its links can replicate in the time, and that answers wait behind it.
 
-**Not mended.** The fix of [history-9](history-9-verdicts-waited-behind-scripts.md) lets a leader cancel what waits in its queue, and the test still fails with it. The case on real processes was not run again for this entry.
+**Not mended.** The fix of [history-9](history-9-verdicts-waited-behind-scripts.md) lets a leader cancel what waits in its queue, and the test still fails with it. So does the finder's script: 31,199 of 115,803 verdicts were late, the last after 694 ms. That was one run on five cores, where the finder had eight.
 
 **The test** needs narrower links, of 80 Mbit/s with one queue, since the simulator charges no processor time for a write. A verdict then takes 460 ms. At 125 Mbit/s, none was late in two timings.
