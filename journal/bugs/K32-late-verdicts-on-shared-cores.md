@@ -1,6 +1,6 @@
 # K32. Verdicts are late on shared cores, even after a graceful stop
 
-**Open, and no test shows it.** A model that tried to repeat the graceful stop's case on real processes did not see it.
+**Open, and no test shows it.** A model that tried to repeat the graceful stop's case on real processes did not see it. Nor did a simulated handover to a starved voter show it, in 100 timings.
 
 **Found by** a model that listed the failures which the journal and the documents already showed.
 

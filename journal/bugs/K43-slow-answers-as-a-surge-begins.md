@@ -1,6 +1,6 @@
 # K43. Answers are slow in a surge's first second
 
-**Open, and no test shows it.** It was not measured again, and it is not settled whether it exceeds what [the guarantees](../../docs/guarantees.md#how-soon) allow a burst.
+**Expected to fail:** TestWritesAreServedOrRefusedInTimeAsASurgeBegins.
 
 **Found by** a model that listed the failures which the journal and the documents already showed.
 
@@ -9,3 +9,5 @@
 **Cause.** Not traced.
 
 **Not mended,** and nothing further was tried.
+
+**The test** has the logic of 200 clients, and modelled nodes that are offered ten times their capacity in values of 16 KiB. A write takes about 900 ms, where [the guarantees](../../docs/guarantees.md#how-soon) allow a burst about 500. Real processes were not measured again.
