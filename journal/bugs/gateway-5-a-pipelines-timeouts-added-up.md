@@ -1,5 +1,7 @@
 # gateway-5. A pipeline's timeouts added up, and go-redis ran it twice
 
+**Partly mended.** No marked test shows what is left.
+
 **Found by** a model that tested the clients and the proxy of d0d74786.
 
 **How it showed.** With some groups down, a pipeline of 2,000 holds and 20 `MGET`s took 7.6 s at the proxy. go-redis resent it after 5 s, and up to 2,351 winners were told that they had lost.

@@ -1,5 +1,7 @@
 # history-7. `TRIMMED` for changes that were still kept
 
+**Partly mended.** No marked test shows what is left.
+
 **Who found it.** A model that checked recorded requests against the promises.
 
 **How it showed.** Two nodes of three restarted in turn, and the third was paused for 0.6 s. A reader got `TRIMMED` for a cursor whose changes the same node gave 2.5 s later.

@@ -1,5 +1,7 @@
 # meter-1. On 64 groups, COPYs still killed the nodes
 
+**Partly mended.** No marked test shows what is left.
+
 **Found by** a model that tried to break the fix of [data-2](data-2-a-sequence-ran-past-the-memory-limit.md).
 
 **How it showed.** 3,000 `COPY`s of 1 MB, spread over 100 tags, killed nodes with 1.5 GiB, in some runs at every start. Each write was within the new limit. With one group, they got `OOM`.

@@ -1,5 +1,7 @@
 # orders-1. After a lossy recovery, old replicas that returned served again
 
+**Partly mended.** No marked test shows what is left.
+
 **Who found it.** A model that tested the operator's orders.
 
 **How it showed.** Four of five nodes, at a site 40 ms or more away, were named as gone. Later they restarted together with their sync marks. They elected a leader, gave stale values and sold a seat again, and retired 0.3 s later.
