@@ -95,7 +95,7 @@ func AdminAny(ctx context.Context, addrs []string, o Options, verb string, arg f
 		if next < len(addrs) {
 			go func(index int, earlier []string) {
 				g := adminGreeting{index: index}
-				g.socket, g.err = open(ctx, addrs[index], &o)
+				g.socket, g.err = openForVerbs(ctx, addrs[index], &o)
 				if g.err == nil && len(earlier) > 0 {
 					g.listed, g.err = g.socket.listedAmong(ctx, o.Names, earlier)
 				}

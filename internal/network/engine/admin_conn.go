@@ -9,7 +9,7 @@ type AdminConn struct{ socket *socket }
 // Call is [Admin]. It connects to addr only if it is not connected, and closes after any error.
 func (c *AdminConn) Call(ctx context.Context, addr string, o Options, verb string, arg []byte) (reply []byte, err error) {
 	if c.socket == nil {
-		c.socket, err = open(ctx, addr, new(o.withNames()))
+		c.socket, err = openForVerbs(ctx, addr, new(o.withNames()))
 	}
 	if err == nil {
 		reply, err = c.socket.call(ctx, addr, adminWords(verb, arg))

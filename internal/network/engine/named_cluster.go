@@ -13,6 +13,14 @@ import (
 // ErrOtherCluster is wrapped by the error for a node that is not of [Options.Cluster].
 var ErrOtherCluster = errors.New("it belongs to another cluster")
 
+// openForVerbs is [open] for VERDICT verbs, which a node answers even when it has no place for a client.
+func openForVerbs(ctx context.Context, addr string, o *Options) (*socket, error) {
+	if o.Cluster == "" {
+		return open(ctx, addr, o)
+	}
+	return open(ctx, addr, o, []string{"HELLO", "3", "SETNAME", cluster.ToolName})
+}
+
 func (s *socket) checkCluster(ctx context.Context, name string) error {
 	var m cluster.Map
 	reply, err := s.converse(ctx, []string{"TOPOLOGY"})

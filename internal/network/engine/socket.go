@@ -243,7 +243,7 @@ func (s *socket) call(ctx context.Context, addr string, words []string) ([]byte,
 
 // Admin sends an administrative verb to the one node at addr, and returns its JSON reply.
 func Admin(ctx context.Context, addr string, o Options, verb string, arg []byte) ([]byte, error) {
-	s, err := open(ctx, addr, new(o.withNames()))
+	s, err := openForVerbs(ctx, addr, new(o.withNames()))
 	if err != nil {
 		return nil, err
 	}

@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"sync"
 
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/network/auth"
 	"github.com/tallyhoe/verdict/internal/network/connlimit"
 )
@@ -97,5 +98,6 @@ func (c *conn) takePlace(operator bool) bool {
 // mayRunUnadmitted tries again to get c a place, and reports whether c may run a command.
 func (c *conn) mayRunUnadmitted(s *spec) bool {
 	verb := s.name == "verdict"
-	return c.takePlace(verb && c.role == auth.Admin) || verb || s.name == "auth" || s.name == "hello" || s.name == "quit"
+	return c.takePlace(verb && c.role == auth.Admin) || verb || s.name == "auth" || s.name == "hello" || s.name == "quit" ||
+		s.name == "topology" && c.name == cluster.ToolName
 }
