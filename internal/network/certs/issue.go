@@ -35,6 +35,9 @@ const (
 	// authority may sign others too, and they must not open the peer port.
 	nodeUnit = "verdict-node"
 
+	// madeLayout is how the subject of a node's certificate says when that was made.
+	madeLayout = "made 2006-01-02 15:04:05"
+
 	// Year is the unit in which certificates last.
 	Year = 365 * 24 * time.Hour
 
@@ -66,7 +69,7 @@ func issue(dir, name string, hosts []string, life time.Duration) error {
 		return err
 	}
 	node := &x509.Certificate{
-		Subject:     pkix.Name{CommonName: name, OrganizationalUnit: []string{nodeUnit}},
+		Subject:     pkix.Name{CommonName: name, OrganizationalUnit: []string{nodeUnit}, SerialNumber: time.Now().UTC().Format(madeLayout)},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 	}

@@ -131,10 +131,20 @@ func vet(pair tls.Certificate, roots *x509.CertPool, hosts []string, usages ...x
 // timeFor returns the time by which the holder of own judges certificates. A clock from before own
 // was made is wrong, as after a power cut with a flat battery, so the time of that making takes its place.
 func timeFor(own *x509.Certificate) time.Time {
-	if now := time.Now(); !now.Before(own.NotBefore) {
+	from := begins(own)
+	if now := time.Now(); !now.Before(from) {
 		return now
 	}
-	return own.NotBefore.Add(min(backdate, own.NotAfter.Sub(own.NotBefore)/2))
+	return from.Add(min(backdate, own.NotAfter.Sub(from)/2))
+}
+
+// begins returns the earliest that a sound clock shows to the holder of c. NotBefore may be years earlier.
+func begins(c *x509.Certificate) time.Time {
+	made, err := time.Parse(madeLayout, c.Subject.SerialNumber)
+	if from := made.Add(-backdate); err == nil && from.After(c.NotBefore) {
+		return from
+	}
+	return c.NotBefore
 }
 
 func requireNode(c *x509.Certificate) error {
@@ -144,8 +154,8 @@ func requireNode(c *x509.Certificate) error {
 	return nil
 }
 
-// Begins returns when n's certificate does.
-func (n *Node) Begins() time.Time { return n.current.Load().base.Certificates[0].Leaf.NotBefore }
+// Begins returns the time before which n's certificate shows a clock to be wrong.
+func (n *Node) Begins() time.Time { return begins(n.current.Load().base.Certificates[0].Leaf) }
 
 // Expires returns when n's certificate does, or its authority if that is sooner.
 func (n *Node) Expires() time.Time { return n.current.Load().expires }
