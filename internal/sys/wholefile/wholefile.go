@@ -4,11 +4,14 @@ package wholefile
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync"
 	"syscall"
+	"time"
 )
 
 // Create makes a file that appears with all of its content or not at all. It fails with [fs.ErrExist] if the name is taken.
@@ -45,12 +48,34 @@ func Publish(finished, path string) error {
 	return errors.Join(dir.Sync(), dir.Close())
 }
 
-// WithLock runs do while no other process has a lock on file.
+// lockHolder keeps goroutines apart, since a record lock belongs to the whole process.
+var lockHolder sync.Mutex
+
+// WithLock runs do while no other WithLock does on file, which is a folder or is open for writing.
+// If it has waited too long, it fails with [ErrBusy].
 func WithLock(file *os.File, do func() error) error {
-	if err := flock(file, syscall.LOCK_EX); err != nil {
+	const patience = 30 * time.Second
+	info, err := file.Stat()
+	if err != nil {
 		return err
 	}
-	defer flock(file, syscall.LOCK_UN)
+	// On Linux a record lock is independent of flock(1), with which a script may guard the same file.
+	set, lock, unlock := recordLock, syscall.F_WRLCK, syscall.F_UNLCK
+	if info.IsDir() {
+		set, lock, unlock = flock, syscall.LOCK_EX|syscall.LOCK_NB, syscall.LOCK_UN
+	}
+	lockHolder.Lock()
+	defer lockHolder.Unlock()
+	for began := time.Now(); ; time.Sleep(2 * time.Millisecond) {
+		if err := set(file, lock); err == nil {
+			break
+		} else if !errors.Is(err, ErrBusy) {
+			return err
+		} else if time.Since(began) > patience {
+			return fmt.Errorf("waited %v for another process: %w", patience, err)
+		}
+	}
+	defer set(file, unlock)
 	return do()
 }
 
@@ -61,8 +86,18 @@ var ErrBusy error = syscall.EWOULDBLOCK
 func TryLock(file *os.File) error { return flock(file, syscall.LOCK_EX|syscall.LOCK_NB) }
 
 func flock(file *os.File, how int) error {
+	return callLock(file, func() error { return syscall.Flock(int(file.Fd()), how) })
+}
+
+func recordLock(file *os.File, how int) error {
+	return callLock(file, func() error {
+		return syscall.FcntlFlock(file.Fd(), syscall.F_SETLK, &syscall.Flock_t{Type: int16(how)})
+	})
+}
+
+func callLock(file *os.File, call func() error) error {
 	for {
-		switch err := syscall.Flock(int(file.Fd()), how); err {
+		switch err := call(); err {
 		case nil, syscall.ENOLCK, syscall.ENOTSUP, syscall.ENOSYS, syscall.EBADF: // a file system without locks is no reason to do nothing
 			return nil
 		case syscall.EINTR:
