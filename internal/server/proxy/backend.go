@@ -29,22 +29,26 @@ type upstream struct {
 	leases  *leases
 	dates   *dates
 	counts  *counts
+	rounds  rounds
 }
 
 // deadline returns when a batch must end, if it begins now and its first command came at that time.
 //
 // A command has one timeout, from when it came, whatever it has waited for. Otherwise those of a pipeline would add
 // up, until its library sent it all again. What begins at all gets a grace, lest a healthy group's write end as
-// unknown. And a command may begin a grace late, so that it is served behind one that has timed out.
+// unknown. That may end a little late, so that a command is served behind one that has timed out.
 func (up *upstream) deadline(came, now time.Duration) time.Duration {
-	due := came + up.timeout
-	if now >= due+up.grace() {
-		return due
+	due, grace := came+up.timeout, up.grace(now)
+	if now+grace >= due+up.timeout/8 {
+		return now
 	}
-	return max(due, now+up.grace())
+	return max(due, now+grace)
 }
 
-func (up *upstream) grace() time.Duration { return up.timeout / 16 }
+// grace is time for a round and its cancellation, and as much again.
+func (up *upstream) grace(now time.Duration) time.Duration {
+	return min(max(4*up.rounds.longest(now), up.timeout/16), up.timeout/2)
+}
 
 // Map has no news to give, since a proxy has no tagged connections.
 func (b *backend) Map() (*cluster.Map, <-chan struct{}) { return b.upstream.engine.Map(), nil }

@@ -26,6 +26,7 @@ type batch struct {
 	reqs     []*request.Request
 	first    [1]*request.Request // their memory, for most batches
 	deadline time.Duration       // by the engine's clock
+	sent     time.Duration       // likewise
 
 	lease    lease.Lease
 	then     step
@@ -86,7 +87,7 @@ func (b *batch) sendUnlessAhead(report engine.Report, _ []byte) {
 
 // send gives r to the engine. A write without an ID gets a new one, which r has only once it is finished.
 func (b *batch) send(now time.Duration, r *request.Request, then step) {
-	b.lease, b.then = r.Lease, then
+	b.lease, b.then, b.sent = r.Lease, then, now
 	e := b.up.engine
 	var refuse error
 	if now >= b.deadline {
@@ -135,6 +136,9 @@ func (b *batch) Finished(report engine.Report, items []engine.Item) {
 	}
 	if report.Status == outcome.Committed && !report.ID.IsZero() {
 		report.Result, body = value.CutHead(body)
+	}
+	if report.Status == outcome.Committed {
+		b.up.rounds.note(b.sent, b.up.engine.Now())
 	}
 	if report.Attempts > 1 {
 		b.up.counts.retries.Add(int64(report.Attempts - 1))

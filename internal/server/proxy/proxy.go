@@ -139,7 +139,7 @@ func (p *proxy) follow(ctx context.Context) {
 		time.Sleep(dialEvery)
 	}
 	defer e.Close()
-	b := &backend{upstream: upstream{e, o.Timeout, watchLeases(ctx, p.server.Watch(), e), readDates(e, o.Timeout), &p.counts}}
+	b := &backend{upstream: upstream{e, o.Timeout, watchLeases(ctx, p.server.Watch(), e), readDates(e, o.Timeout), &p.counts, rounds{}}}
 	p.server.Attach(0, b)
 	go pollWhileBusy(ctx, reactor.Shared(), e, &p.counts)
 	go e.Connect(ctx) // so that a sale's first requests wait for no handshake

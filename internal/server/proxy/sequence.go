@@ -21,7 +21,8 @@ func (b *batch) endSequence(report engine.Report, transcript []byte) {
 	case report.Status != outcome.Committed:
 		b.endAll(report, outcome.Outcome{Status: outcome.Unknown})
 	case len(transcript) == 0 && report.Result.N > 0: // as in the answer to FATE, which has little room
-		b.sequence, b.deadline = report.Outcome, max(b.deadline, b.up.engine.Now()+b.up.grace())
+		now := b.up.engine.Now()
+		b.sequence, b.deadline = report.Outcome, max(b.deadline, now+b.up.grace(now))
 		b.send(b.up.engine.Now(), lookUp(report.ID, request.Sequence(b.reqs).ResponseRoom), (*batch).answerParts)
 	default:
 		b.sequence = report.Outcome
