@@ -151,3 +151,22 @@ func TestAHangUpEndsABlockAndTheWriteBehindIt(t *testing.T) {
 	check(c.Addrs()[0])
 	check(startSidecar(t, c).addr)
 }
+
+// The client's hang-up would wait behind its input, and its write would keep its lease for all of the block.
+func TestABlockEndsIfItsConnectionFillsWithInput(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux shows unread input")
+	}
+	t.Parallel()
+	c := startCluster(t, local.Config{Nodes: 1})
+	for _, addr := range []string{c.Addrs()[0], startSidecar(t, c).addr} {
+		reader := dial(t, addr)
+		reader.served("CHANGES", "{quiet}", "$")
+		go io.WriteString(reader, "CHANGES {quiet} $ BLOCK 0\r\n"+strings.Repeat("GET "+strings.Repeat("x", 1000)+"\r\n", 400))
+		giveUp := time.AfterFunc(30*time.Second, func() { reader.Close() }) // half of the block
+		_, err := reader.receive()
+		giveUp.Stop()
+		must(t, err)
+		reader.Close()
+	}
+}

@@ -64,7 +64,7 @@ type follower struct {
 	limit     int          // of its answer
 	block     time.Duration
 	waited    time.Duration   // before it began; that counts against its first read
-	inputOver <-chan struct{} // ends the block, since the reader has most likely gone
+	unblock   <-chan struct{} // ends the block, since the reader may have gone
 }
 
 // CHANGES key cursor [COUNT n] [BLOCK ms] [GROUP]
@@ -92,7 +92,7 @@ func changes(c *conn, args [][]byte) error {
 	c.barrier()
 	k := c.newPageCall(f.group, command.NewPage(nil, command.Changes, f.page), room, f.form)
 	k.state, k.block = running, f.block
-	f.limit, f.waited, f.inputOver = k.reserve, k.waited(), c.inputOver
+	f.limit, f.waited, f.unblock = k.reserve, k.waited(), c.unblock
 	c.admit(k)
 	go func() {
 		// If the first change is too large, the pipeline finds room and runs the query once more.
@@ -165,7 +165,7 @@ func (f *follower) run() (page feed.Page, served bool) {
 	}
 }
 
-func (f *follower) mustEnd() bool { return f.server.stopping.Load() || isClosed(f.inputOver) }
+func (f *follower) mustEnd() bool { return f.server.stopping.Load() || isClosed(f.unblock) }
 
 // readReplica reads on until it finds a change, or the end of the feed.
 func (f *follower) readReplica() (page feed.Page, served bool) {

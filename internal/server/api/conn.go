@@ -40,7 +40,7 @@ func newConn(s *Server, sock net.Conn) *conn {
 			env: &s.pipelineEnv, id: s.lastID.Add(1), slots: newSlotOrder(), guess: minGuess,
 			account: account{budget: &s.budget}, intake: intake{gate: &s.gate},
 		},
-		wire: wire{sock: socket.Wrap(sock), mu: workMutex{cores: &s.cores}, wakeReader: make(signal, 1), inputOver: make(chan struct{})},
+		wire: wire{sock: socket.Wrap(sock), mu: workMutex{cores: &s.cores}, wakeReader: make(signal, 1), inputOver: make(chan struct{}), unblock: make(chan struct{})},
 	}
 	c.encoder, c.peer = &c.mu, &c.session
 

@@ -27,6 +27,7 @@ const (
 func (c *conn) noteEnd() {
 	if !isClosed(c.inputOver) {
 		close(c.inputOver)
+		close(c.unblock)
 	}
 	s := c.server
 	if c.calls == 0 && c.out.unsent() == 0 || s.stopping.Load() {
@@ -52,8 +53,15 @@ func (c *conn) noteEnd() {
 func (c *conn) noteHangUp() {
 	if c.broken || socket.Inspect(c.rawSock).Peer() > socket.Open {
 		c.noteEnd()
+	} else if !isClosed(c.inputOver) && socket.Inspect(c.rawSock).Unread() >= hidesHangUp {
+		// Only a reply can show if the client is still there, and a block sends none.
+		close(c.unblock)
+		c.unblock = make(chan struct{})
 	}
 }
+
+// hidesHangUp is so much unread input that the client's machine may be holding more, and a hang-up behind it.
+const hidesHangUp = 32 << 10
 
 func isClosed(ch <-chan struct{}) bool {
 	select {

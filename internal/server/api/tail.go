@@ -94,7 +94,7 @@ func (ts *tails) await(f *follower, end time.Time, known bool) feed.Page {
 		case <-woken:
 		case <-timeout.C:
 			over = true
-		case <-f.inputOver:
+		case <-f.unblock:
 			over = true
 		}
 	}

@@ -38,6 +38,7 @@ type wire struct {
 	polled     *socket.Conn  // rawSock, if the loops watch it. If not, both tasks may block as they like
 	wakeReader signal        // while it waits within a command
 	inputOver  chan struct{} // closed once the client is known to send no more
+	unblock    chan struct{} // closed with that, or closed and replaced if the end could not be seen
 
 	// Other goroutines set these, and then wake the connection's own.
 	givenUp   atomic.Bool // see ended.go
