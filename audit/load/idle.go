@@ -2,7 +2,6 @@ package load
 
 import (
 	"context"
-	"errors"
 	"math/rand/v2"
 	"strconv"
 	"time"
@@ -26,7 +25,7 @@ func (r *Recorder) watchExpiry(ctx context.Context) {
 		case n < 2:
 			after = -rand.N(30 * time.Millisecond)
 		case n == 2 && f.cursor != "":
-			look = func(c *conn) error { return errors.Join(f.readChanges(c), f.readChanges(c), f.readChanges(c)) }
+			look = func(c *conn) error { return f.readPages(c, 3) }
 		}
 		select {
 		case <-ctx.Done():
@@ -35,6 +34,20 @@ func (r *Recorder) watchExpiry(ctx context.Context) {
 		}
 		f.end()
 	}
+}
+
+// readPages asks c's node for n pages. After an error it connects anew, since a late reply would pass for the next one.
+func (f *follower) readPages(c *conn, n int) (err error) {
+	for range n {
+		if err != nil {
+			if c, err = f.dial(c.node, false, c.timeout); err != nil {
+				return err
+			}
+			defer c.Close()
+		}
+		err = f.readChanges(c)
+	}
+	return err
 }
 
 // atAnyNode gives ask a new connection, if the node that it tries can be reached.
