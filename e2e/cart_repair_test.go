@@ -22,6 +22,12 @@ func (c tornCart) keys() (first, pool, last string) {
 	return "{" + c.name + ":a}:1", "{" + c.name + ":b}", "{" + c.name + ":c\xf3}:1"
 }
 
+func (c tornCart) parts() ([]string, string) {
+	first, pool, last := c.keys()
+	tags := []string{strings.TrimSuffix(first, ":1"), pool, strings.TrimSuffix(last, ":1")}
+	return tags, fmt.Sprintf(`[["%s",[["%s","seat"]]],["%s",[["%[3]s","2"]]],["%s",[["%s","seat"]]]]`, tags[0], first, pool, tags[2], last)
+}
+
 func (c tornCart) wasSold() bool { return c.kept[0] == 2 || slices.Contains(c.kept[1:], 3) }
 
 // isHalfSold reports whether c was sold, and a part has lost even its lock.
@@ -93,8 +99,7 @@ func writeTornCarts(c *conn, wanted func(tornCart) bool) (carts []tornCart) {
 		}
 		carts = append(carts, cart)
 		first, pool, last := cart.keys()
-		tags := []string{strings.TrimSuffix(first, ":1"), pool, strings.TrimSuffix(last, ":1")}
-		parts := fmt.Sprintf(`[["%s",[["%s","seat"]]],["%s",[["%[3]s","2"]]],["%s",[["%s","seat"]]]]`, tags[0], first, pool, tags[2], last)
+		tags, parts := cart.parts()
 		for round, step := range [][]any{cart.opening(), {"{carts:3}", "close", cart.name, "sold"}}[:kept[0]] {
 			rounds[round] = append(rounds[round], step)
 		}
@@ -201,11 +206,26 @@ func TestARepairNamesEachHalfSoldCartUntilItIsSettled(t *testing.T) {
 	carts := writeTornCarts(c, tornCart.isHalfSold)
 	c.served("SET", "{old}/cart:old", "lock") // with no note
 	names, settle := []string{"old"}, [][]any{{"SET", "{old}/cart:old", "sold"}}
-	for _, cart := range carts {
+	var seats, claims, deletions [][]any
+	for _, cart := range carts { // as docs/lost-majority.md says
 		names = append(names, cart.name)
 		first, pool, last := cart.keys()
-		for _, key := range []string{first, pool, last} {
-			settle = append(settle, []any{"SET", strings.TrimSuffix(key, ":1") + "/cart:" + cart.name, "sold"})
+		tags, parts := cart.parts()
+		seats, deletions = append(seats, []any{"GET", first}, []any{"GET", last}), append(deletions, []any{"DEL", first, tags[0] + "/cart:" + cart.name})
+		for _, seat := range []string{first, last} {
+			settle = append(settle, []any{"SET", seat, "sold:" + cart.name, "NX"}, []any{"SET", seat, "sold:" + cart.name, "IFEQ", cart.name})
+		}
+		if cart.kept[2] == 0 {
+			settle = append(settle, []any{"RESERVE", pool, cart.name, 2, "PX", 600000, "LIMIT", 3})
+		}
+		if cart.kept[2] < 2 {
+			claims = append(claims, []any{"CLAIM", pool, cart.name})
+		}
+		for _, tag := range tags {
+			settle = append(settle, []any{"SET", tag + "/cart:" + cart.name, "sold"})
+		}
+		for _, tag := range append(tags, "{carts:3}") {
+			settle = append(settle, []any{"SET", "verdict/cart:" + cart.name + ":" + tag, "{carts:3} " + parts, "EX", 604800})
 		}
 	}
 	for range 2 {
@@ -216,8 +236,40 @@ func TestARepairNamesEachHalfSoldCartUntilItIsSettled(t *testing.T) {
 			}
 		}
 	}
+	if got := fmt.Sprint(servedTogether(c, seats)); strings.Contains(got, "lock:") {
+		t.Errorf("the repair left locks: %s", got)
+	}
 	servedTogether(c, settle)
+	servedTogether(c, claims)
 	same(t, string(o.run("repair-carts", "--json")), "{}\n")
+	expectWholeCarts(t, c, carts)
+	servedTogether(c, deletions)
+	same(t, string(o.run("repair-carts", "--json")), "{}\n")
+}
+
+func TestARepairNamesARefundedCartThatIsOpenAgain(t *testing.T) {
+	t.Parallel()
+	o := operate(t, local.Config{Nodes: 1, Groups: 4})
+	c := dial(t, o.Node("n1").Addr)
+	cart := writeTornCarts(c, func(c tornCart) bool { return c.kept == [4]int{1, 3, 3, 2} })[0]
+	first, _, last := cart.keys()
+	c.served("DEL", first)
+	if out, err := o.Run(bounded(t), "repair-carts"); err == nil || !strings.Contains(string(out), "Cart "+cart.name+" MAY BE HALF SOLD") {
+		t.Errorf("the repair says %s (%v)", out, err)
+	}
+	same(t, c.served("GET", last), "lock:"+cart.name)
+}
+
+func TestARepairBringsBackASoldCartsRecord(t *testing.T) {
+	t.Parallel()
+	open := mark.OpenBug(t, "repair-4", "has no record")
+	o := operate(t, local.Config{Nodes: 1, Groups: 4})
+	c := dial(t, o.Node("n1").Addr)
+	cart := writeTornCarts(c, func(c tornCart) bool { return c.kept == [4]int{0, 3, 3, 3} })[0]
+	o.run("repair-carts")
+	if c.served("GET", "{carts:3}:order:"+cart.name) == nil {
+		open.Errorf("cart %s has no record", cart.name)
+	}
 }
 
 func TestARepairChangesNothingThatIsSettled(t *testing.T) {
@@ -283,7 +335,7 @@ func TestARepairChangesNothingThatIsSettled(t *testing.T) {
 	// carts-3: a paid cart's lost seat has the lock of a void one.
 	buy("gus", "{3a}:1", "{3b}:2")
 	lose("gus", "{3a}")
-	begin("yan", 2, "{3a}:1", "{3b}:1")
+	begin("yan", 3, "{30}", "{3a}:1", "{3b}:1")
 	cartSteps(c, [][]any{{"{carts:3}", "close", "yan", "void"}})
 
 	if out, err := o.Run(bounded(t), "repair-carts"); err == nil || !strings.Contains(err.Error(), "6 of the carts may be half sold") {
@@ -297,4 +349,5 @@ func TestARepairChangesNothingThatIsSettled(t *testing.T) {
 		}
 	}
 	same(t, c.served("POOL", "{1b}"), []any{2, 2, 0})
+	same(t, c.served("POOL", "{30}"), []any{2, 0, 0})
 }

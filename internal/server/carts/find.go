@@ -59,7 +59,7 @@ func (c *cart) isTorn() bool {
 	case "void":
 		return c.has("lock") || c.has("sold")
 	}
-	return c.has("lock") && c.record != "open" || c.has("sold") && c.lacksPart()
+	return c.has("lock") && c.record != "open" || c.has("sold") && (c.has("lock") || c.lacksPart())
 }
 
 var (

@@ -1,0 +1,13 @@
+# repair-1. A refunded cart that was open again was not named
+
+**Found by** a model that tested the repair of carts. A lossy recovery took a sold and refunded cart's record back to `open`, and one part back to its lock. `recover` named nothing, and `finish_carts` then sold that part alone.
+
+**Cause.** `isTorn` left an open cart with sold and locked parts to the gateways, so the check for a refund never ran.
+
+**Fix.** That state counts as torn. Its locks are sold, as a gateway would, unless a seat was refunded. Then the cart is named, and the command fails.
+
+**What remains** is [guards-7](guards-7-a-restore-left-half-carts.md): the operator must settle a named cart, and do so before `finish_carts` runs, which would still sell the lock.
+
+**Cost.** A repair during a sale can list as sold a cart that its gateway was about to finish.
+
+**Test:** `TestARepairNamesARefundedCartThatIsOpenAgain`.
