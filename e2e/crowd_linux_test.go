@@ -54,10 +54,14 @@ func crowdGetsIn(t *testing.T, flags ...string) {
 		if err != nil {
 			return false
 		}
-		t.Cleanup(func() { sock.Close() })
 		fmt.Fprintln(sock, "AUTH", access.User, secret)
 		reply, _ := bufio.NewReader(sock).ReadString('\n')
-		return reply == "+OK\r\n"
+		if reply != "+OK\r\n" {
+			sock.Close() // or the retries could use up this process's files
+			return false
+		}
+		t.Cleanup(func() { sock.Close() })
+		return true
 	}
 	eventually(t, "the node is up", logIn)
 

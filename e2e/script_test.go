@@ -154,11 +154,15 @@ func TestRunawayScriptsCauseNoElection(t *testing.T) {
 // lostLeader leaves out the hand-overs that balance a new cluster.
 var lostLeader = regexp.MustCompile(`predecessor=(timed-out|suspected)|too few voters answer|nothing commits`)
 
-func lostLeaders(t *testing.T, c *local.Cluster) (n int) {
+func lostLeaders(t *testing.T, c *local.Cluster) int { return logged(t, c, lostLeader) }
+
+var newLeader = regexp.MustCompile(`elected leader`)
+
+func logged(t *testing.T, c *local.Cluster, line *regexp.Regexp) (n int) {
 	for _, node := range c.Nodes() {
 		log, err := os.ReadFile(node.Log)
 		must(t, err)
-		n += len(lostLeader.FindAll(log, -1))
+		n += len(line.FindAll(log, -1))
 	}
 	return n
 }
@@ -186,9 +190,10 @@ func burstOfRunaways(t *testing.T) {
 func floodWithRunaways(t *testing.T, groups, scripts int) {
 	o := operate(t, local.Config{Groups: groups})
 	o.awaitSettled()
-	before := lostLeaders(t, o.Cluster)
+	before, leaders := lostLeaders(t, o.Cluster), logged(t, o.Cluster, newLeader)
 	for _, addr := range []string{o.Addrs()[0], startSidecar(t, o.Cluster).addr} {
 		conn := dial(t, addr)
+		var cancelled []int
 		for i := range scripts {
 			conn.send("REQ", newID(), "EVAL", runaway, 1, i%groups)
 		}
@@ -202,9 +207,18 @@ func floodWithRunaways(t *testing.T, groups, scripts int) {
 			must(t, err)
 			if i >= scripts && (i-scripts)%2 == 1 {
 				same(t, reply, 0)
+			} else if fmt.Sprint(reply) == "[not-applied cancelled 0]" || isError(reply, "NOTREADY") {
+				cancelled = append(cancelled, i)
 			} else if !strings.Contains(fmt.Sprint(reply), "the script was stopped") {
 				t.Fatalf("reply %d is %v", i, reply)
 			}
+		}
+		// A hand-over is an election, so the scripts that it catches are owed a verdict before they can run.
+		if len(cancelled) > 0 && logged(t, o.Cluster, newLeader) == leaders {
+			t.Fatalf("without a new leader, the scripts %v were not run", cancelled)
+		}
+		for _, i := range cancelled {
+			same(t, strings.Contains(fmt.Sprint(conn.commit(newID(), "EVAL", runaway, 1, i%groups)), "the script was stopped"), true)
 		}
 	}
 	same(t, lostLeaders(t, o.Cluster)-before, 0)

@@ -44,3 +44,5 @@ Neither kept the promise, and both cancel writes that no election caught. Why th
 **Tests.** TestCaughtWritesDoNotWaitBehindScripts, TestACancellationWithoutAnOrderOvertakesScripts and TestScriptsUseCreditByTheirWork, one for each part, and TestAPipelineOfScriptsThatAnElectionCatchesIsCutShort. In the simulator's random runs at level 10, cancellations without a connection overtake too.
 
 **Expected to fail:** TestNoScriptOfACaughtPipelineRunsLongAfterTheElection
+
+**A changed test.** TestRunawayScriptsCauseNoElection allows the hand-overs that balance a cluster, and demanded that the scripts which those catch all run, however late. It now accepts their refusal if a leader has changed, sends each again, and demands the same reply of that. It still allows no lost leader.
