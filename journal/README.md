@@ -198,3 +198,4 @@ Models wrote and checked all of it. An entry describes the code of its time, and
 - [204. The final figures](204-the-final-figures.md)
 - [205. What the last fresh seeds found](205-what-the-last-fresh-seeds-found.md)
 - [206. Two torn starts hid the log](206-two-torn-starts.md)
+- [207. What the fixes cost](207-what-the-fixes-cost.md)

@@ -226,7 +226,7 @@ Some were found twice: A4 is P3, M11 is X8, M14 is F3, S3 is X1, W2 is P5, and W
 - [N36. An answer from a deposed leader put off `unknown`](N36-a-late-unknown-beside-a-mute-voter.md)
 - [N110. A restarted node without a replica never learnt the new term](N110-a-node-never-learnt-the-new-term.md)
 - [P1. In a surge, verdicts come up to 1.4 s after the election](P1-late-verdicts-in-a-surge.md) **open**
-- [P2. A voter that was lost in a cold election silenced its group for the grace period](P2-a-voter-lost-in-a-cold-election.md) **open**
+- [P2. A voter that was lost in a cold election silenced its group for the grace period](P2-a-voter-lost-in-a-cold-election.md)
 - [P3. Writes that waited through a long outage got `EXPIRED` or `UNKNOWN`](P3-writes-expired-in-an-outage.md)
 - [P4. When a majority's disks stalled, connected nodes said `unknown`](P4-unknown-beside-stalled-disks.md)
 - [P5. If the majority needs a voter that is far behind, verdicts wait for its whole catch-up](P5-verdicts-wait-for-a-laggard.md) **open**
@@ -298,3 +298,164 @@ Some were found twice: A4 is P3, M11 is X8, M14 is F3, S3 is X1, W2 is P5, and W
 - [X12. An empty node joined another cluster](X12-an-empty-node-joined-another-cluster.md)
 - [X13. With TLS, a wrong wall clock kept a node from starting](X13-a-wrong-clock-with-tls.md)
 - [X14. A flood on the peer port could still use up a node's files for a moment](X14-the-peer-port-accepted-faster-than-it-counted.md)
+
+## Since d0d74786
+
+A name such as `gateway-12` is that of the tester's part and of its find. Those with K were known at d0d74786.
+
+- [audit-1. With slow disks and one node down, leaders handed over without end](audit-1-handovers-without-end.md)
+- [audit-2. After clocks had been fast, holds by `PXAT` ended at once](audit-2-a-unix-time-after-fast-clocks.md)
+- [audit-3. One clock that was 6 s fast made another node's restart stop half the groups](audit-3-one-fast-clock-ended-a-proof.md)
+- [audit-4. Disks hung as a move ended, the power failed, and the group stayed down](audit-4-a-removed-replica-went-too-soon.md)
+- [backup-1. A backup that is spliced from two passes `--verify`](backup-1-a-spliced-backup-passes.md) **open**
+- [backup-2. `restore` does not check that the data fits](backup-2-a-restore-does-not-check-for-room.md) **open**
+- [carts-1. The repair of carts refunded a cart twice, and oversold a pool](carts-1-the-repair-refunded-twice.md)
+- [carts-2. The repair brought back a refunded sale, and voided the next buyer's cart](carts-2-the-repair-revived-a-refunded-sale.md)
+- [carts-3. The repair voided a paid cart for a void cart's lock](carts-3-a-dead-lock-voided-a-paid-cart.md)
+- [carts-4. With no loss, the repair brought back a deleted show's sales](carts-4-the-repair-revived-deleted-sales.md)
+- [carts-5. The Python package could not connect with RESP3](carts-5-python-failed-with-resp3.md)
+- [carts-6. An ID that an old package began gets `IDREUSED` from a new one](carts-6-an-old-packages-id-is-refused.md)
+- [commands-1. One small transaction made a node allocate gigabytes](commands-1-a-small-transaction-took-gigabytes.md)
+- [commands-2. Scripts differed from Redis in ways that the reference did not list](commands-2-scripts-differed-from-redis.md)
+- [consensus-1. After two old disks returned, nodes disagreed on a key for good](consensus-1-two-histories-unnoticed.md) **open**
+- [consensus-2. One entry that did not fit ended four processes, at every start](consensus-2-one-entry-ended-four-processes.md)
+- [consensus-3. One restart, while dead nodes were drained, stopped groups until an operator acted](consensus-3-one-start-ended-anothers-proof.md)
+- [core-1. A transaction that was told `no-room` then committed](core-1-a-refused-transaction-committed.md)
+- [data-1. One committed transaction killed its group's replicas at every start](data-1-a-transaction-killed-its-replicas-at-every-start.md)
+- [data-2. A pipeline through the proxy ran past the memory limit](data-2-a-sequence-ran-past-the-memory-limit.md) **open**
+- [data-3. Watching an absent key took a transaction past the leader's bounds](data-3-unforeseen-work-counted-as-free.md)
+- [data-4. One small transaction stalled its group for seconds](data-4-a-small-transaction-stalled-its-group.md)
+- [data-5. A refused command did not abort its transaction](data-5-half-a-transaction.md)
+- [data-6. Three valid commands were refused](data-6-three-valid-commands-were-refused.md)
+- [data-8. Two encoded writes put a group into a loop of panics](data-8-a-wrong-forecast-made-replicas-panic.md)
+- [data-9. A reader that was behind got `TRIMMED` in a rolling restart](data-9-a-rolling-restart-trimmed-a-reader.md)
+- [dates-1. The proxy said `UNKNOWN` to thousands of holds, with no fault](dates-1-batches-began-without-time.md)
+- [dates-2. A value over the limit left half a transaction](dates-2-a-large-value-left-half-a-transaction.md) **open**
+- [dates-3. A late `DEL` still undid a sale, if much input followed it](dates-3-a-hang-up-behind-input.md)
+- [Defaults that were unsafe, and the leads of the tools' testers](defaults-what-was-unsafe.md)
+- [design-1: a new leader's queue had no deadline](design-1-a-new-leaders-queue-had-no-deadline.md)
+- [design-2. Pipelined PEXPIREs of a large value caused elections](design-2-pipelined-deadlines-caused-elections.md)
+- [design-3. An entry's offsets wrapped, and its snapshot could not be loaded](design-3-an-entrys-offsets-wrapped.md)
+- [disks-1. A log filled its own disk, and could never be cut](disks-1-a-log-filled-its-own-disk.md)
+- [disks-2. Plain `GETSET`s of large values filled small disks](disks-2-replies-filled-the-disk.md) **open**
+- [doors-1. Naming the cluster locked the operator out of full nodes](doors-1-a-named-cluster-locked-the-operator-out.md)
+- [doors-2. A renewed node with a slow clock refused older certificates](doors-2-a-renewed-node-refused-older-certificates.md)
+- [doors-3. A distant fleet never got into a small node](doors-3-a-distant-fleet-never-got-in.md) **open**
+- [doors-4. `changes` and `user` hung under flock(1)](doors-4-tools-hung-under-flock.md)
+- [F20. A test waited for a node that was no longer the controller](F20-a-test-waited-for-a-former-controller.md)
+- [fences-1. Under a leader with a fast clock, a restart was deaf for a second](fences-1-a-restart-was-deaf-for-a-second.md)
+- [fences-2. One fast clock ended a proof if the voter that agreed was a second late](fences-2-a-late-voter-could-not-save-a-proof.md)
+- [fences-3. A node with a slow clock ended another voter's proof](fences-3-a-slow-clock-ended-anothers-proof.md)
+- [fences-4. A replica with another history can be elected, and stop the others](fences-4-a-restart-forgets-a-stop.md) **open**
+- [fences-5. A restart overwrites a replica that had stopped](fences-5-a-restart-overwrote-a-stopped-replica.md)
+- [fences-6. A lossy recovery left a group on one voter](fences-6-a-recovery-left-one-voter.md)
+- [gateway-1. `List` of a `Tag` left out keys whose tag is not at their start](gateway-1-a-tags-listing-left-out-keys.md)
+- [gateway-2. A planned stop cut a pipeline, and go-redis ran it twice](gateway-2-a-stop-within-a-pipeline.md) **open**
+- [gateway-3. A script's own error passed for a node's verdict](gateway-3-a-scripts-error-passed-for-a-verdict.md)
+- [gateway-4. A planned stop made ioredis repeat a write that was answered](gateway-4-a-stop-reset-a-busy-client.md)
+- [gateway-5. A pipeline's timeouts added up, and go-redis ran it twice](gateway-5-a-pipelines-timeouts-added-up.md) **open**
+- [gateway-6. Behind forwarded ports, the client never left a node that was cut off](gateway-6-every-forwarded-port-led-to-one-node.md)
+- [gateway-7. After `restore --groups`, a stored cursor got `ERR` for ever](gateway-7-an-old-cursor-never-got-trimmed.md)
+- [gateway-8. Python raised for a write that had committed](gateway-8-redis-py-raised-from-inside-a-verdict.md)
+- [gateway-9. Python's `close` made other threads' writes raise](gateway-9-close-took-a-writes-outcome.md)
+- [gateway-10. In Node, a group that was down stalled holds on a healthy one](gateway-10-a-dead-group-stalled-node.md)
+- [gateway-11. An ID that Go began could not be resumed from Python](gateway-11-an-id-could-not-change-language.md)
+- [gateway-12. A plain `DEL` ran 2.4 s after its client had gone](gateway-12-a-del-outlived-its-client.md)
+- [guards-1. A revoked secret still read, deleted and administered, minutes later](guards-1-a-revoked-secret-still-worked.md)
+- [guards-2. A role that was given back never reached a running proxy](guards-2-a-role-given-back.md)
+- [guards-3. Runs of `verdict user` at the same time erased the existing users](guards-3-parallel-runs-erased-users.md)
+- [guards-4. `import` showed Redis's password in the process list](guards-4-a-password-in-the-process-list.md)
+- [guards-5. The proxy took only a certificate that was marked as a node's](guards-5-a-proxy-needed-a-nodes-certificate.md)
+- [guards-6. Another site's page started profiles on a default node](guards-6-a-page-started-profiles.md) **open**
+- [guards-7. A backup that was taken in mid-sale restored half carts](guards-7-a-restore-left-half-carts.md) **open**
+- [guards-8. One command of a writer made snapshots and backups unloadable](guards-8-one-command-made-snapshots-unloadable.md)
+- [guards-9. A transaction of PEXPIREs made a healthy cluster say `unknown`](guards-9-deadlines-made-the-feed-copy-gigabytes.md)
+- [guards-10. An encoded WATCH escaped the limit of 1,024 keys](guards-10-an-encoded-watch-had-no-limit.md)
+- [guards-11. Strangers who never logged in crashed a small node](guards-11-strangers-crashed-a-small-node.md)
+- [history-1. A follower that was catching up gave a stale `PTTL`](history-1-a-stale-time-to-live.md)
+- [history-3. A plain write that had waited in a cut undid a sale](history-3-a-write-that-waited-in-a-cut.md) **open**
+- [history-4. A hold lasted seconds too long when leaders failed in turn](history-4-a-hold-outlived-its-time.md)
+- [history-7. `TRIMMED` for changes that were still kept](history-7-trimmed-for-changes-that-were-kept.md) **open**
+- [history-8 (K7). go-redis repeated a pipeline that was served slowly](history-8-a-slow-pipeline-ran-twice.md)
+- [history-9: verdicts waited behind scripts](history-9-verdicts-waited-behind-scripts.md) **open**
+- [history-10: the proxy said `unknown cut-off` without a fault](history-10-unknown-without-a-fault.md)
+- [history-12. Verdicts are late with large values pending](history-12-late-verdicts-with-large-values-pending.md) **open**
+- [history-13. Verdicts are late with 20,000 holds pending on full links](history-13-late-verdicts-with-many-holds-pending.md) **open**
+- [history-14: the proxy and the Go client said `unknown` in a cold start](history-14-unknown-in-a-cold-start.md)
+- [history-15. A verdict waits behind another group's reply](history-15-a-verdict-behind-another-reply.md)
+- [history-16. The guide's stock client could repeat a write](history-16-the-guide-let-libraries-resend.md)
+- [history-17: `FAILFAST` writes waited in line at the proxy](history-17-failfast-writes-waited-in-line.md)
+- [history-18. A starved cold start waits for the grace period again and again](history-18-a-starved-cold-start.md) **open**
+- [K1. The originals of three moved folders served at once, without a committed write](K1-three-moved-folders-served-at-once.md)
+- [K9. A deposed leader said `no-room` of a committed ID](K9-a-deposed-leader-said-no-room.md)
+- [K12. `DBSIZE` is wrong in two old libraries](K12-dbsize-in-two-old-libraries.md) **open**
+- [K13. Time was lost when leaders died before their first stamps](K13-a-trimmed-log-renamed-its-stamp.md)
+- [K15. Suspicions of wrong answers that were never settled](K15-suspicions-that-were-never-settled.md) **open**
+- [K17. After a loss by old copies, the node with the true history panicked at each start](K17-the-true-history-panicked-at-each-start.md)
+- [K18. A bare majority waits for an operator after a reboot, or after two restarts together](K18-a-bare-majority-waits-for-an-operator.md) **open**
+- [K19. A cut-off node among outdated voters waits, and does not say `unknown`](K19-a-wait-among-outdated-voters.md) **open**
+- [K20. A flood of connections keeps new clients out](K20-a-flood-keeps-clients-out.md) **open**
+- [K23. Verdicts were late on 320 machines](K23-late-verdicts-on-320-machines.md) **open**
+- [K25. Verdicts are late if a group elects among starved voters](K25-an-election-among-starved-voters.md) **open**
+- [K26. Verdicts are late if a hundred groups elect at a starved node](K26-many-elections-at-a-starved-node.md) **open**
+- [K30: at a cut-off node, each command waited 400 ms in turn](K30-waits-added-up-at-a-cut-off-node.md)
+- [K31. Each relay that drops large packets delays a write](K31-each-faulty-relay-delays-a-write.md) **open**
+- [K32. Verdicts are late on shared cores, even after a graceful stop](K32-late-verdicts-on-shared-cores.md) **open**
+- [K36. A node whose only way is through a stranger says `unknown`](K36-unknown-beside-a-stranger.md) **open**
+- [K38: the proxy said `unknown` without a cut](K38-the-proxy-said-unknown-without-a-cut.md) **open**
+- [K40: a second fault loses the answers of a sequence](K40-a-second-fault-loses-a-sequences-answers.md)
+- [K41. New IDs get `EXPIRED` for 61 s after a restore or a lossy recovery](K41-new-ids-expire-after-a-loss.md) **open**
+- [K42. The customer's sale is not carried in full](K42-the-sale-is-not-carried.md) **open**
+- [K43. Answers are slow in a surge's first second](K43-slow-answers-as-a-surge-begins.md) **open**
+- [K44. Clients refuse calls that their group has room for](K44-needless-refusals.md) **open**
+- [K45. Disks that another program keeps full stop reads and releases](K45-full-disks-stop-reads-and-releases.md) **open**
+- [K46. A full disk can fail the store until a restart](K46-a-full-disk-needs-a-restart.md) **open**
+- [K48. A node whose clock was far behind refused a peer's newer certificate](K48-a-newer-certificate-and-a-slow-clock.md) **open**
+- [K49: fresh plain writes were cancelled after the leader's clock had been moved on](K49-an-old-reading-of-a-moved-clock.md)
+- [K50. One client's fast clock made others get `no-room` after a shortage](K50-a-fast-clock-prolonged-a-shortage.md)
+- [K51. A crowd of the feed's readers makes holds fail](K51-a-crowd-of-readers-makes-holds-fail.md) **open**
+- [meter-1. On 64 groups, COPYs still killed the nodes](meter-1-many-groups-ran-past-the-memory-limit.md) **open**
+- [meter-2. One client that watched free seats made other clients' scripts wait for seconds](meter-2-a-watcher-held-up-other-clients-scripts.md)
+- [meter-3. Transactions of long floats, within the limit, caused elections](meter-3-long-floats-in-many-groups-caused-elections.md)
+- [operator-1. `import` left out a quarter of the keys, and exited with 0, if Redis restarted](operator-1-an-import-lost-keys-to-a-restart.md)
+- [operator-2. After a full disk, `verdict changes >> file` had no whole line for a change](operator-2-an-export-lost-a-line.md)
+- [operator-3. One key with the reserved prefix stopped `import` on every run](operator-3-a-reserved-key-stopped-an-import.md)
+- [orders-1. After a lossy recovery, old replicas that returned served again](orders-1-old-replicas-outran-the-news.md) **open**
+- [orders-2. A lossy recovery overfilled the survivors](orders-2-a-lossy-recovery-overfilled-the-survivors.md)
+- [orders-3. On narrow links a lossy recovery failed, whatever `--timeout` was](orders-3-a-call-had-five-seconds.md)
+- [orders-4. A restore through one port never succeeded on narrow or long links](orders-4-a-restore-through-one-port.md)
+- [orders-5. With one link cut, an empty node replaced a node that was serving](orders-5-an-empty-node-replaced-a-serving-one.md)
+- [A lead of the packages' tester. `follow` could show a sold seat as free for a moment](packages-lead-follow-undid-its-listing.md)
+- [packages-1. Stock cluster clients stay with a node that is cut off](packages-1-cluster-clients-stay-with-a-cut-off-node.md) **open**
+- [packages-2. Node's `confirmCart` threw `Refused` for a cart that was then sold](packages-2-a-refused-cart-was-sold.md)
+- [packages-3. `won` was true for a conditional write that lost](packages-3-won-was-guessed-from-the-reply.md) **open**
+- [packages-4. With ioredis's `stringNumbers`, every hold won](packages-4-an-option-made-every-hold-win.md)
+- [packages-6. Behind a load balancer, the proxy's clock jumped](packages-6-a-balancer-moved-the-proxys-clock.md)
+- [packages-7. On a slow link from the proxy, a plain `DEL` outlived its lease](packages-7-a-lease-on-a-slow-link.md)
+- [repair-1. A refunded cart that was open again was not named](repair-1-a-refunded-cart-was-not-named.md)
+- [repair-2. The guide had the operator overwrite another cart's lock](repair-2-the-guide-overwrote-a-lock.md)
+- [repair-3. Carts that were settled by hand were named again](repair-3-settled-carts-were-named-again.md)
+- [repair-4. A sold cart whose record is lost gets no new one](repair-4-a-sold-cart-without-a-record.md) **open**
+- [reports-1. `import` made Redis evict keys, which were then in neither store](reports-1-an-import-made-redis-evict.md) **open**
+- [reports-2. `import` copied nothing from a Redis that was full](reports-2-nothing-from-a-full-redis.md)
+- [reports-3. Readers that had hung up kept their memory](reports-3-readers-that-had-gone.md)
+- [reports-4. With no room for outcomes, a lock library could not release its lock](reports-4-a-lock-could-not-be-released.md)
+- [reports-6. `math.random` repeated across calls](reports-6-random-numbers-repeated.md)
+- [room-1. A write that deleted a key and set it again passed for a release](room-1-a-release-that-freed-nothing.md)
+- [room-2. In a shortage, a gateway with a slow clock could release nothing](room-2-a-slow-clock-could-release-nothing.md)
+- [room-5. A plain release by script is refused while brief outcomes are at their hard limit](room-5-a-plain-release-by-script.md) **open**
+- [sale-1. The audit's recorder took a late reply for the next one](sale-1-the-recorder-read-a-late-reply.md)
+- [sale-2. With hundreds of long scripts waiting, the proxy still says `unknown`](sale-2-unknown-behind-many-scripts.md) **open**
+- [sale-3. A second restart, while a proof is withheld, stops groups](sale-3-a-second-restart-without-a-proof.md) **open**
+- [seller-1. Node's `finishCarts` broke carts with a key that is not UTF-8](seller-1-node-damaged-a-carts-keys.md)
+- [seller-2. After an interrupted call, Python gave the next caller its reply](seller-2-a-reply-went-to-the-next-caller.md)
+- [seller-3. A repeated cart refunded tickets that it had sold](seller-3-a-sold-part-was-voided.md)
+- [stopped-1. A stopped replica pins its node's log](stopped-1-a-stopped-replica-pins-the-log.md) **open**
+- [tools-1. The systemd units killed every busy node and proxy](tools-1-the-units-killed-busy-nodes.md)
+- [tools-2. Losing a zone during `config set replicas 5` stopped groups](tools-2-four-voters-in-three-zones.md)
+- [tools-3. `restore` forgot `replicas`, so the new cluster refused every new key](tools-3-a-restore-forgot-replicas.md)
+- [tools-4. After a power cut in a move, `recover --yes` failed](tools-4-recover-left-out-the-learners.md)
+- [tools-5. With two replicas, one restart during a drain stopped the groups](tools-5-two-voters-and-a-learner-took-no-proof.md)
+- [tools-6. A voter with a failed disk counted as spare](tools-6-a-failed-disk-counted-as-spare.md) **open**
+- [tools-7. An empty node that was first in `--addr` blocked `status` and `recover`](tools-7-an-empty-node-blocked-recover.md)
+- [tools-8. A `config set replicas` that was called off exited with 0](tools-8-a-growth-that-was-called-off.md)
