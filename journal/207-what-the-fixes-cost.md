@@ -19,3 +19,13 @@ The new code was slower in five pairs of six, by 1 to 6%, and used about 2% more
 
 Each group of fixes went to a model that had not written it. Every one of those found bugs, and most found some that the fixes had caused: see room-1, meter-2, fences-6, carts-1, doors-3 and dates-1.
 Nearly all were in a case that the old code had handled by accident, and that the fix's own test did not have.
+
+## The audit
+
+`audit/short.sh` ran at 8e89085f, on a busy machine: 27 plans and 4,609,180 calls. No data was lost. Its judges called 22 answers wrong, and 13,722 late. A model that had written none of the fixes traced the 22.
+
+| Check | Answers | Cause |
+|---|--:|---|
+| `feed` | 1 | By reading, the recorder's own bug, sale-1. That is mended, and the audit was not run again. |
+| `cancel-cause` | 3 | The Go client now cancels shortly before its `Timeout`, which the judge does not know yet. |
+| `proxy-refusal` | 18 | True refusals in elections that no plan had caused, probably on starved cores. Those plans had none when run alone. |

@@ -414,6 +414,7 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [K49: fresh plain writes were cancelled after the leader's clock had been moved on](K49-an-old-reading-of-a-moved-clock.md)
 - [K50. One client's fast clock made others get `no-room` after a shortage](K50-a-fast-clock-prolonged-a-shortage.md)
 - [K51. A crowd of the feed's readers makes holds fail](K51-a-crowd-of-readers-makes-holds-fail.md) **open**
+- [last-1. A `DEL` behind a block can still run 100 ms after its client has gone](last-1-a-del-just-after-a-hang-up.md) **open**
 - [meter-1. On 64 groups, COPYs still killed the nodes](meter-1-many-groups-ran-past-the-memory-limit.md) **open**
 - [meter-2. One client that watched free seats made other clients' scripts wait for seconds](meter-2-a-watcher-held-up-other-clients-scripts.md)
 - [meter-3. Transactions of long floats, within the limit, caused elections](meter-3-long-floats-in-many-groups-caused-elections.md)

@@ -46,3 +46,4 @@ Neither kept the promise, and both cancel writes that no election caught. Why th
 **Expected to fail:** TestNoScriptOfACaughtPipelineRunsLongAfterTheElection
 
 **A changed test.** TestRunawayScriptsCauseNoElection allows the hand-overs that balance a cluster, and demanded that the scripts which those catch all run, however late. It now accepts their refusal if a leader has changed, sends each again, and demands the same reply of that. It still allows no lost leader.
+A model that did not write the change found it as strict on lost leaders, but looser than it need be: one election excuses refusals in every group.
