@@ -131,7 +131,7 @@ func TestARollingUpgradeWithARollbackFailsNoCall(t *testing.T) {
 	earlier, later := earlierRelease(t), binary(t)
 	o := operate(t, local.Config{Nodes: 5, NodeBinary: earlier})
 	n, ty, finishSale := o.Nodes(), o.tally(), o.recordSale()
-	first := o.status().Level
+	first := max(o.status().Level, cluster.OldestLevel) // 7ce2934a names none
 	same(t, first < cluster.NewestLevel, true)
 	expectLevel := func(level cluster.Level) {
 		t.Helper()
