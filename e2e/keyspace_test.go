@@ -44,7 +44,7 @@ func TestMemoryLimit(t *testing.T) {
 		c.expect(refused, "REQ", id, "MSET", "{s}held", "", "{s}new", "v")
 		same(t, c.served("MGET", "{s}held", "{s}new", "{s}count"), "[sold:ann <nil> <nil>]")
 		same(t, c.served("STRLEN", "{s}0"), len(value))
-		same(t, c.served("DBSIZE"), keys+1)
+		same(t, c.served("DBSIZE", "ALL"), keys+1)
 	}
 
 	for i := range keys {
@@ -67,7 +67,7 @@ func TestScanOutlivesNodesAndWrites(t *testing.T) {
 		c.expect("OK", write...)
 	}
 	for _, n := range o.Nodes() {
-		same(t, dial(t, n.Addr).served("DBSIZE"), seats)
+		same(t, dial(t, n.Addr).served("DBSIZE", "ALL"), seats)
 	}
 
 	// Each step asks another node, while the tables grow and a node dies.
@@ -90,5 +90,5 @@ func TestScanOutlivesNodesAndWrites(t *testing.T) {
 	}
 	same(t, step > 5, true)
 	same(t, len(seen), seats)
-	same(t, c.served("DBSIZE"), seats+100*step)
+	same(t, c.served("DBSIZE", "ALL"), seats+100*step)
 }

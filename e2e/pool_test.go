@@ -133,7 +133,7 @@ func TestPoolsInEveryForm(t *testing.T) {
 			break
 		}
 	}
-	same(t, []any{len(pools), c.do("DBSIZE")}, "[2 3]")
+	same(t, []any{len(pools), c.do("DBSIZE", "ALL")}, "[2 3]")
 }
 
 func TestAPoolOutlivesARestartAndARestore(t *testing.T) {

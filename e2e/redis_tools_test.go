@@ -24,7 +24,7 @@ func TestRedisToolsAreToldTheTruth(t *testing.T) {
 	}
 	c.expect(1, "RESERVE", "floor", "ann", 1, "PX", 3600_000, "LIMIT", 5)
 
-	host, port, _ := net.SplitHostPort(addrs[0])
+	host, port, _ := net.SplitHostPort(startSidecar(t, cluster).addr) // --bigkeys sends a plain DBSIZE
 	for want, args := range map[string][]string{
 		`[OK] 31 keys in 3 masters`:                {"--cluster", "info", addrs[0]},
 		`Biggest string found '"29"' has 29 bytes`: {"-h", host, "-p", port, "--bigkeys"},

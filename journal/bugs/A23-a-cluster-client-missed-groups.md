@@ -1,6 +1,6 @@
 # A23. A cluster client's `SCAN` and `DBSIZE` missed whole groups
 
-Mended for `SCAN`, and open for `DBSIZE`.
+Mended. [K12](K12-dbsize-in-two-old-libraries.md) has the rule for `DBSIZE` that holds now.
 
 **How it showed.** redis-py's cluster client connected while one node restarted. From then on it found 804 of 1,000 keys, with no error. Among 20 nodes, a new go-redis client found 750 for some seconds after a failover.
 

@@ -87,7 +87,7 @@ func TestAnswersOfANodeInTrouble(t *testing.T) {
 		REQ $ FAILFAST TERM 12 SET a 1  -> [not-applied overloaded 12]
 		FATE a TERM 1 $                 -> [[unknown cut-off]]
 		GET a                           -> -REFUSED …
-		DBSIZE                          -> -REFUSED …
+		DBSIZE ALL                      -> -REFUSED …
 		SCAN 0                          -> -REFUSED …`, "$", testID(1)))
 }
 
@@ -220,7 +220,7 @@ func TestScanAndSize(t *testing.T) {
 		key := fmt.Sprintf("k%02d", i)
 		all, sets = append(all, key), append(sets, "SET "+key+" v")
 	}
-	c.send(append(sets, "DBSIZE", "SET a 1", "DBSIZE", "DEL a")...)
+	c.send(append(sets, "DBSIZE ALL", "SET a 1", "DBSIZE ALL", "DEL a")...)
 	c.want(append(times(100, "OK"), "100", "OK", "101", "1")...)
 	check := func(options string, want []string) {
 		t.Helper()
@@ -251,7 +251,7 @@ func TestAClientThatMayAddUpSizesGetsAnError(t *testing.T) {
 	})
 	for _, introduction := range []string{"READONLY", "READWRITE", "HELLO 2", "CLIENT SETINFO LIB-NAME x", "CLUSTER SLOTS", "CLUSTER SHARDS"} {
 		c := r.dial()
-		c.expect("DBSIZE", "20")
+		c.expect("DBSIZE", "-ERR a cluster client would add up …")
 		c.send(introduction)
 		c.receive()
 		c.expect("DBSIZE", "-ERR a cluster client would add up …")

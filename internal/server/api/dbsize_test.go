@@ -5,7 +5,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
@@ -17,8 +16,7 @@ func TestASizeThatMayBeAddedUpIsRefusedWithoutAHandshake(t *testing.T) {
 		m.Nodes = append(slices.Clone(m.Nodes), cluster.Node{ID: 3, Addr: "127.0.0.1:7003", Peer: "127.0.0.1:8003"})
 		m.Groups[0].Leader = 3
 	})
-	marked := mark.OpenBug(t, "K12", "one master of several")
 	if reply := r.dial().do("DBSIZE"); !strings.HasPrefix(reply, "-ERR") {
-		marked.Errorf("one master of several says %s", reply)
+		t.Errorf("one master of several says %s", reply)
 	}
 }
