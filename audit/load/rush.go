@@ -43,7 +43,8 @@ func (r *Recorder) Rush(ctx context.Context, addr string, served *atomic.Int64) 
 // RushInGo does so with one Go client. Most reads have callbacks. Of the others,
 // the values are looked at only after many further reads. At times a loop polls the client.
 func (r *Recorder) RushInGo(ctx context.Context, served *atomic.Int64) error {
-	c, err := r.dialGo(ctx, client.Options{Timeout: 300 * time.Millisecond})
+	const timeout = 300 * time.Millisecond
+	c, err := r.dialGo(ctx, client.Options{Timeout: timeout})
 	if err != nil {
 		return err
 	}
@@ -60,7 +61,7 @@ func (r *Recorder) RushInGo(ctx context.Context, served *atomic.Int64) error {
 	r.rush(4*rushCallers, func(section string) {
 		for ctx.Err() == nil {
 			write, id, reads := r.rushWrite(section), client.NewID(), rushBatch(section)
-			write.Form, write.ID = record.GoWrite, id.String()
+			write.Form, write.ID, write.Timeout = record.GoWrite, id.String(), timeout
 			q := r.track(write)
 			goWrite(c, write, client.WithFreshID(id))
 			r.finished(step{write, q})
