@@ -63,6 +63,7 @@ type Options struct {
 	// Connections is how many connections share the traffic to each node. The
 	// default is one. Each is opened when first needed, or by [Client.Connect].
 	// Those to a node that leads no group are closed again when they are idle.
+	// The Client opens one more to a node while it cancels writes there.
 	Connections int
 
 	// SpreadReads always shares reads among a group's replicas instead of sending them to its

@@ -15,7 +15,14 @@ import (
 const longIncrement = "for i = 1, 60000 do local x = i + 1 end return redis.call('INCR', KEYS[1])"
 
 // The leader's rests alone make these scripts take twice the proxy's timeout.
-func TestAProxyCancelsWhatTheLeaderHasNoTimeFor(t *testing.T) {
+func TestAProxyCancelsWhatTheLeaderHasNoTimeFor(t *testing.T) { floodWithScripts(t) }
+
+// With their padding, they are also more than the node takes from one connection once they queue.
+func TestAProxysCancellationsReachANodeThatIsFull(t *testing.T) {
+	floodWithScripts(t, strings.Repeat("x", 24<<10))
+}
+
+func floodWithScripts(t *testing.T, padding ...any) {
 	heavy(t)
 	t.Parallel()
 	c := startCluster(t, local.Config{Nodes: 1, Groups: 1, ElectionTimeout: 2 * time.Second})
@@ -25,7 +32,7 @@ func TestAProxyCancelsWhatTheLeaderHasNoTimeFor(t *testing.T) {
 		buyers[i] = dial(t, p.addr)
 	}
 	for _, buyer := range buyers {
-		buyer.send("REQ", newID(), "EVAL", longIncrement, 1, "n")
+		buyer.send(append([]any{"REQ", newID(), "EVAL", longIncrement, 1, "n"}, padding...)...)
 		must(t, buyer.flush())
 	}
 	answers := map[any]int{}

@@ -275,7 +275,7 @@ func (c *conn) receive(rc *receiver) error {
 		if owed && c.socket.received == before && c.moved.Load() == moved || c.awaited.len() > maxAwaited {
 			return errSilent
 		}
-		if c.awaited.added == commands && !rc.client.needs(c.node.id) && c.retire() {
+		if c.awaited.added == commands && !c.node.keepsIdle() && c.retire() {
 			return errIdle
 		}
 		if rc.client.opts.Encoded {

@@ -34,7 +34,7 @@ func (d *driver) Send(t settle.Ticket, r *Request, fence uint64) {
 func (d *driver) cancel(t settle.Ticket, id outcome.ID) {
 	if n := d.client.directory.Load().byID[t.Node]; n != nil {
 		x := exchange{group: (*group)(d), kind: cancellation, ticket: t, id: id, sent: d.now}
-		n.send(x, func(dst []byte) []byte { return appendCommand(dst, "CANCEL", d.key, id.String()) })
+		n.sendExpress(x, func(dst []byte) []byte { return appendCommand(dst, "CANCEL", d.key, id.String()) })
 	}
 }
 

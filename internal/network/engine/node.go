@@ -18,6 +18,7 @@ type node struct {
 	name, addr string
 	conns      []atomic.Pointer[conn]
 	locator    *locator
+	express    *node // see express.go; nil if this is one
 
 	// What the connections have in common, for [node.link].
 	open, opening, owing, reading atomic.Int32         // how many are so

@@ -159,6 +159,7 @@ func (c *Client) newDirectory(t *topology, old *directory) *directory {
 		}
 		if n == nil || n.addr != record.Addr {
 			n = &node{client: c, id: record.ID, name: record.Name, addr: record.Addr, conns: make([]atomic.Pointer[conn], c.opts.Connections), locator: newLocator()}
+			n.express = n.newExpress()
 		}
 		d.nodes = append(d.nodes, n)
 		d.byID[n.id], d.byAddr[n.addr] = n, n
