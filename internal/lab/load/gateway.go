@@ -168,6 +168,11 @@ func (e *gatewayCall) onRead(items []client.Item, err error) {
 	}
 }
 
+// isVoid reports whether nothing can commit under o's ID any more.
+func isVoid(o *client.Outcome) bool {
+	return o.Status == client.NotApplied && (o.Reason == client.Cancelled || o.Reason == client.Sealed || o.Reason == client.NoRoom)
+}
+
 func (e *gatewayCall) onWrite(o *client.Outcome) {
 	if o.Refusals > 0 && e.resends == 0 {
 		e.call.NotApplied(o.FirstVerdict)
@@ -180,8 +185,13 @@ func (e *gatewayCall) onWrite(o *client.Outcome) {
 		e.call.Finish(Answer{Kind: history.Committed, Won: o.Won(),
 			Position: history.Position{Group: uint32(p.Group), Term: p.Term, Index: p.Index, Offset: uint32(p.Offset)}})
 	case e.mayRetry(o.Err):
-		id := o.ID
-		e.retryLater(func() { e.gateway.Client.Start(&e.kept.write, e.wrote, client.WithID(id)) })
+		withID := client.WithID(o.ID)
+		if isVoid(o) {
+			id := client.NewID()
+			withID = client.WithFreshID(id)
+			e.call.laterID.Store(new(history.ID(id)))
+		}
+		e.retryLater(func() { e.gateway.Client.Start(&e.kept.write, e.wrote, withID) })
 	case e.resend(o.Err):
 		e.gateway.Client.Start(&e.kept.write, e.wrote, client.WithID(o.ID))
 	case o.Status == client.NotApplied:

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"sync/atomic"
 	"time"
 	"unsafe"
 
@@ -76,6 +77,9 @@ type Call struct {
 
 	// ID is a write's request ID, for the history. Send sets it, if the store has them.
 	ID history.ID
+
+	// laterID replaces an ID that has become void. The worker may read it while the target has the call.
+	laterID atomic.Pointer[history.ID]
 
 	// Scratch is the target's. Calls are used again and again, and it stays with them.
 	Scratch any

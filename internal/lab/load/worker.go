@@ -73,6 +73,7 @@ func (w *worker) send(o order, p phase, due, now moment) {
 	c.recorded = s.cfg.History != nil && s.records(o, p)
 	if c.recorded {
 		c.ID, c.items = history.ID{}, c.items[:0]
+		c.laterID.Store(nil)
 	}
 	if o.kind == Read || o.kind == Hold {
 		for _, seat := range o.seats.all() {
@@ -164,6 +165,9 @@ func (w *worker) record(c *Call, a Answer, end moment) {
 	}
 	if c.ID != (history.ID{}) {
 		op.Form, op.ID = history.Library, c.ID
+	}
+	if id := c.laterID.Load(); id != nil {
+		op.ID = *id
 	}
 	if a.Kind == history.Served {
 		op.Result = c.items
