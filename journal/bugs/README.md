@@ -340,7 +340,7 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [disks-2. Plain `GETSET`s of large values filled small disks](disks-2-replies-filled-the-disk.md) **open**
 - [doors-1. Naming the cluster locked the operator out of full nodes](doors-1-a-named-cluster-locked-the-operator-out.md)
 - [doors-2. A renewed node with a slow clock refused older certificates](doors-2-a-renewed-node-refused-older-certificates.md)
-- [doors-3. A distant fleet never got into a small node](doors-3-a-distant-fleet-never-got-in.md) **open**
+- [doors-3. A distant fleet never got into a small node](doors-3-a-distant-fleet-never-got-in.md)
 - [doors-4. `changes` and `user` hung under flock(1)](doors-4-tools-hung-under-flock.md)
 - [F20. A test waited for a node that was no longer the controller](F20-a-test-waited-for-a-former-controller.md)
 - [fences-1. Under a leader with a fast clock, a restart was deaf for a second](fences-1-a-restart-was-deaf-for-a-second.md)

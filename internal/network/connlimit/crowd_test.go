@@ -5,13 +5,10 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/tallyhoe/verdict/internal/lab/mark"
 )
 
 // Twice as many arrive during a login as there are seats. Idlers had all the seats first.
 func TestSomeOfADistantCrowdAlwaysGetIn(t *testing.T) {
-	open := mark.OpenBug(t, "doors-3", "pushed each other out")
 	var in atomic.Int64
 	synctest.Test(t, func(t *testing.T) {
 		const login = 200 * time.Millisecond
@@ -33,6 +30,6 @@ func TestSomeOfADistantCrowdAlwaysGetIn(t *testing.T) {
 		}
 	})
 	if in.Load() < 100 {
-		open.Error("the clients pushed each other out")
+		t.Error("the clients pushed each other out")
 	}
 }
