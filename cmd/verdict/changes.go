@@ -183,9 +183,11 @@ func (e *exporter) save(cursors []string, running bool) error {
 // follow prints one group's changes, and returns why it has stopped.
 func (e *exporter) follow(ctx context.Context, g int, cursor string) (err error) {
 	scope := e.client.WholeGroup(g)
+	var ahead map[string]uint64
+	outdated := func(c client.Change) bool { return c.Version < ahead[c.Key] }
 	for {
 		if cursor == "" {
-			cursor, err = e.list(ctx, g, scope)
+			cursor, ahead, err = e.list(ctx, g, scope)
 			if err != nil {
 				return err
 			}
@@ -197,7 +199,7 @@ func (e *exporter) follow(ctx context.Context, g int, cursor string) (err error)
 			case failure != nil:
 				err = e.endure(ctx, g, failure)
 			default:
-				err = e.print(g, page.Cursor, e.matching(page)...)
+				err = e.print(g, page.Cursor, slices.DeleteFunc(e.matching(page), outdated)...)
 			}
 			if err != nil {
 				return err
@@ -210,25 +212,37 @@ func (e *exporter) follow(ctx context.Context, g int, cursor string) (err error)
 	}
 }
 
-// list prints one group's keys, and returns the cursor that goes with them.
-func (e *exporter) list(ctx context.Context, g int, scope client.Scope) (cursor string, err error) {
+// list prints one group's keys, and returns the cursor that goes with them. That is the first
+// page's, and later pages are newer. So it also returns the printed versions that may be ahead of the cursor.
+func (e *exporter) list(ctx context.Context, g int, scope client.Scope) (cursor string, ahead map[string]uint64, err error) {
 	if err := e.print(g, "", client.Change{Kind: "listing"}); err != nil {
-		return "", err
+		return "", nil, err
 	}
+	ahead = map[string]uint64{}
+	var reached uint64 // a version that was given out before the cursor
 	for page, err := range e.client.List(ctx, scope) {
 		if err != nil {
-			err = e.endure(ctx, g, err)
-		} else {
-			cursor, err = page.Cursor, e.print(g, "", e.matching(page)...)
+			if err := e.endure(ctx, g, err); err != nil {
+				return "", nil, err
+			}
+			continue
 		}
-		if err != nil {
-			return "", err
+		for _, c := range page.Changes {
+			if cursor == "" {
+				reached = max(reached, c.Version)
+			} else if c.Version > reached {
+				ahead[strings.Clone(c.Key)] = c.Version
+			}
+		}
+		cursor = page.Cursor
+		if err := e.print(g, "", e.matching(page)...); err != nil {
+			return "", nil, err
 		}
 	}
 	if ctx.Err() != nil { // the listing may have been cut short
-		return "", ctx.Err()
+		return "", nil, ctx.Err()
 	}
-	return cursor, e.print(g, cursor, client.Change{Kind: "listed"})
+	return cursor, ahead, e.print(g, cursor, client.Change{Kind: "listed"})
 }
 
 // endure reports a read that has failed, and returns an error if another try would fail too.

@@ -1,0 +1,63 @@
+package e2e
+
+import (
+	"encoding/json"
+	"fmt"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"github.com/tallyhoe/verdict/client"
+	"github.com/tallyhoe/verdict/internal/lab/local"
+)
+
+// A full pipe holds the listing up while every seat changes twice.
+func TestAnExportPrintsNoChangeThatIsOlderThanTheListing(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, local.Config{Nodes: 1, Groups: 1})
+	ctx, gateway := bounded(t), dialClient(t, c, client.Options{})
+	const seats = 5000
+	setAll := func(state string) {
+		outcomes := make(chan client.Outcome, seats)
+		for i := range seats {
+			cmd := new(client.Command).Set(fmt.Append(nil, "seat", i), []byte(state+strings.Repeat(" ", 300)), 0)
+			gateway.Start(cmd, func(o client.Outcome) { outcomes <- o })
+		}
+		for range seats {
+			if o := <-outcomes; !o.Won() {
+				t.Fatalf("%+v", o)
+			}
+		}
+	}
+	setAll("free")
+	export := exec.CommandContext(ctx, binary(t), "changes", "--addr", c.Addrs()[0], "--cursor-file", t.TempDir()+"/cursor")
+	pipe, err := export.StdoutPipe()
+	must(t, err)
+	must(t, export.Start())
+	defer export.Wait()
+	defer export.Process.Kill()
+
+	lines, versions := json.NewDecoder(pipe), map[string]uint64{}
+	readUntil := func(kind, keyPrefix string) {
+		for {
+			var line struct {
+				Kind, Key string
+				Version   uint64
+			}
+			must(t, lines.Decode(&line))
+			if line.Version < versions[line.Key] {
+				t.Fatalf("%s went from version %d back to %d", line.Key, versions[line.Key], line.Version)
+			}
+			versions[line.Key] = line.Version
+			if line.Kind == kind && strings.HasPrefix(line.Key, keyPrefix) {
+				return
+			}
+		}
+	}
+	readUntil("set", "seat")
+	setAll("held")
+	setAll("sold")
+	readUntil("listed", "")
+	must(t, gateway.Set(ctx, "end", "", 0).Err)
+	readUntil("set", "end")
+}
