@@ -24,16 +24,30 @@ func (e *Evaluator) Priority(view kv.View, w command.Write, version uint64) kv.P
 // limit but the keys that there are, so one must leave fewer.
 func (e *Evaluator) priorityByEffects(view kv.View, w command.Write, byForm kv.Priority) kv.Priority {
 	effects, reply := e.Run(view, w)
-	frees := func(x effect.Effect) bool { return x.Kind == effect.Delete && !e.tx.get(x.Key).Present() }
 	watchesAbsent := func(x effect.Effect) bool { return x.Kind == effect.WatchAbsent }
 	small := len(effects) > 0 && len(reply.Body) <= command.SmallResponse && !e.tx.grows()
 	switch {
-	case (small || byForm == kv.Releases) && slices.ContainsFunc(effects, frees):
+	case (small || byForm == kv.Releases) && e.paysFor(len(reply.Body), effects):
 		return kv.Releases
 	case small && w.Kind() == command.Watch && !slices.ContainsFunc(effects, watchesAbsent):
 		return kv.Confirms
 	}
 	return min(byForm, kv.Confirms)
+}
+
+// paysFor reports whether the effects of the last run remove a key, and about as many bytes as its reply takes.
+func (e *Evaluator) paysFor(reply int, effects []effect.Effect) bool {
+	counted := map[string]bool{}
+	for _, x := range effects {
+		if x.Kind != effect.Delete || e.tx.get(x.Key).Present() || counted[string(x.Key)] {
+			continue
+		}
+		if reply -= len(x.Key) + len(e.tx.view.Get(x.Key).Value); reply <= command.SmallResponse {
+			return true
+		}
+		counted[string(x.Key)] = true
+	}
+	return false
 }
 
 func (e *Evaluator) priorityByForm(view kv.View, w command.Write, version uint64) kv.Priority {

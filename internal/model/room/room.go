@@ -128,15 +128,21 @@ func (l Limits) Shortage(u Use) (s Shortage) {
 			s |= t
 		}
 	}
-	add(Keys, l.Memory > 0 && u.Keys >= l.keys(l.Memory, u.Kept))
-	add(Disk, l.Disk > 0 && u.Keys >= l.keys(l.Disk, u.Kept) || u.DiskShort)
+	// Releases pass every shortage. What their outcomes take beyond the limits counts as keys, or
+	// keys could be made and released without end.
+	var excess int64
 	if whole := l.whole(); whole > 0 {
 		kept, brief := l.Kept(u.Keys), min(max(whole-u.Keys-u.Kept, whole/16), whole/4)
 		add(Outcomes, u.Kept >= kept)
 		add(Reserve, u.Kept >= kept+whole/8)
 		add(OldBrief, u.Brief >= brief)
-		add(Brief, l.Process > 0 && u.Brief >= brief+l.briefBacklog(u.Keys+u.Kept+brief))
+		excess = max(u.Kept-l.Kept(0)-whole/8, 0)
+		if over := u.Brief - brief - l.briefBacklog(u.Keys+u.Kept+brief); l.Process > 0 && over >= 0 {
+			s, excess = s|Brief, excess+over
+		}
 	}
+	add(Keys, l.Memory > 0 && u.Keys+excess >= l.keys(l.Memory, u.Kept))
+	add(Disk, l.Disk > 0 && u.Keys+excess >= l.keys(l.Disk, u.Kept) || u.DiskShort)
 	return s
 }
 
