@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/lab/local"
-	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/lab/netns"
 )
 
@@ -47,8 +46,9 @@ func TestAPlainWriteDoesNotOutliveACutOfItsClientAlone(t *testing.T) {
 
 	reply, err := first.receive()
 	must(t, err)
-	marked := mark.OpenBugAtTimes(t, "history-3", "three seconds late") // a node that has just been starved refuses it
-	if got := second.served("GET", "seat"); got != "sold" {
-		marked.Errorf("a DEL that was three seconds late got %v, and left %v", reply, got)
+	if !isError(reply, "NOTREADY") {
+		t.Errorf("a DEL that was three seconds late got %v", reply)
 	}
+	same(t, second.served("GET", "seat"), "sold")
+	eventually(t, "the connection takes writes again", func() bool { return first.do("INCR", "n") == int64(1) })
 }

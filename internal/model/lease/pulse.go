@@ -18,10 +18,11 @@ type Pulse struct {
 	beat    time.Duration // the latest
 	contact Contact
 
-	pause, cut gap // the latest of each; those that follow closely are joined
+	pause, cut Gap // the latest of each; those that follow closely are joined
 }
 
-type gap struct{ from, to time.Duration }
+// A Gap is a time in which something did not work.
+type Gap struct{ From, To time.Duration }
 
 // Beat must be called every [Beat], with the time for which no peer has been heard.
 func (p *Pulse) Beat(now, silence time.Duration) {
@@ -31,15 +32,15 @@ func (p *Pulse) Beat(now, silence time.Duration) {
 	worked := now - silence
 	if silence >= leastCut {
 		if !p.CutMayDelay(Past, worked) {
-			p.cut.from = worked
+			p.cut.From = worked
 		}
-		p.cut.to = now
+		p.cut.To = now
 	}
 	if now-p.beat >= leastPause {
 		if !p.justWoke(p.beat) {
-			p.pause.from = p.beat
+			p.pause.From = p.beat
 		}
-		p.pause.to, worked = now, Past // the gap lasts until a beat comes on time
+		p.pause.To, worked = now, Past // the gap lasts until a beat comes on time
 	}
 	p.contact.Confirm(worked, now, Bound)
 	p.beat = now
@@ -60,20 +61,23 @@ func (p Pulse) At(now time.Duration) Pulse {
 func (p Pulse) Contact() Contact { return p.contact }
 
 // justWoke reports whether something that came during the last pause may be noticed only at t.
-func (p Pulse) justWoke(t time.Duration) bool { return p.pause.to != 0 && t-p.pause.to <= Bound }
+func (p Pulse) justWoke(t time.Duration) bool { return p.pause.To != 0 && t-p.pause.To <= Bound }
 
 // Unnoticed returns since when an event may have waited, if it wakes its goroutine now.
 func (p Pulse) Unnoticed(now time.Duration) time.Duration {
 	if p.justWoke(now) {
-		return p.pause.from
+		return p.pause.From
 	}
 	return now
 }
 
-// CutMayDelay reports whether bytes that arrive at the given time, on a connection that had brought none
-// since quiet, may have been sent during the last cut. TCP doubles its waits, so they can
+// CutMayDelay is [Gap.MayDelay] for the last cut.
+func (p Pulse) CutMayDelay(quiet, arrived time.Duration) bool { return p.cut.MayDelay(quiet, arrived) }
+
+// MayDelay reports whether bytes that arrive at the given time, on a connection that had brought none
+// since quiet, may have been sent during the cut g. TCP doubles its waits, so they can
 // come as long after the cut as they had waited in it, and its timers may be late by an eighth.
-func (p Pulse) CutMayDelay(quiet, arrived time.Duration) bool {
-	waited := p.cut.to - max(quiet, p.cut.from)
-	return waited >= leastCut && arrived <= p.cut.to+waited*5/4+firstRetransmission
+func (g Gap) MayDelay(quiet, arrived time.Duration) bool {
+	waited := g.To - max(quiet, g.From)
+	return waited >= leastCut && arrived <= g.To+waited*5/4+firstRetransmission
 }

@@ -41,6 +41,7 @@ type Conn struct {
 
 	watch  *Watch
 	kernel socket.Inspector
+	cuts   *cuts
 
 	sent    time.Duration // the date of what has been read
 	advance bool          // the next read may change it
@@ -80,13 +81,14 @@ type longWait struct{ from, to time.Duration }
 
 // Wrap returns a Conn for a connection that has just been accepted.
 func (w *Watch) Wrap(sock net.Conn) *Conn {
-	c := &Conn{Conn: sock, BeforeWait: func() {}, watch: w, kernel: socket.Inspect(sock)}
+	c := &Conn{Conn: sock, BeforeWait: func() {}, watch: w, kernel: socket.Inspect(sock), cuts: new(cuts)}
 	c.seenAt.Store(int64(lease.Past))
 	now, in := Now(), c.kernel.Input()
 	c.lastRead = now
 	if in.LeastTrip != 0 { // it may have waited to be accepted
 		c.empty = ago(now, in.SinceSent)
 		c.lastRead = c.empty
+		w.prober.add(c)
 	}
 	c.left, c.ledger.date = c.lastRead, min(c.lastRead, w.Pulse(now).Unnoticed(now))
 	if in.Resent { // a cut may have come in the handshake, when the client could already send
@@ -131,6 +133,9 @@ func (c *Conn) Read(b []byte) (int, error) {
 // noteInput dates the n bytes of a read.
 func (c *Conn) noteInput(n int, filled bool) {
 	now, b := Now(), &c.burst
+	if c.lastCut().MayDelay(c.lastRead, lease.Past) { // a wait, even if the reader was busy with something else
+		c.awaited = min(c.awaited, c.lastRead)
+	}
 	if now-c.awaited > lease.Bound {
 		c.longWait = longWait{c.awaited, now}
 	} else if now-c.longWait.to > lease.Bound {
@@ -242,11 +247,14 @@ func (c *Conn) Lease() lease.Lease {
 		}
 		c.longWait = longWait{}
 	}
+	if c.lastCut().MayDelay(c.sent, c.sent) { // its burst has gone on through the cut
+		c.sent = lease.Past
+	}
 	return lease.Lease{Sent: c.sent, Client: c}
 }
 
 // waitMayBeCut reports whether the input that has ended a long wait must be taken to be as old as that.
-// Nothing marks a segment as sent again. The signs are a cut that this process has noticed, and a client that has
+// Nothing marks a segment as sent again. The signs are a cut from this client or from all peers, and a client that has
 // hung up without waiting for a reply. TCP sends that news only when what came before it is acknowledged.
 func (c *Conn) waitMayBeCut() bool {
 	in := c.kernel.Input()
@@ -256,12 +264,16 @@ func (c *Conn) waitMayBeCut() bool {
 	}
 	for c.awaitMore() {
 	}
-	return c.kernel.Peer() > socket.Open || c.watch.Pulse(Now()).CutMayDelay(c.longWait.from, arrived)
+	return c.kernel.Peer() > socket.Open || c.lastCut().MayDelay(c.longWait.from, c.sent) ||
+		c.watch.Pulse(Now()).CutMayDelay(c.longWait.from, arrived)
 }
 
 // Seen implements [lease.Client]. A client that has closed only its own half goes on taking
 // replies, while the machine of one that has hung up answers the first with a reset.
 func (c *Conn) Seen(now time.Duration) time.Duration {
+	if cut := c.cuts.last.Load(); cut != nil && cut.To == ongoing { // it would hide a hang-up
+		return cut.From
+	}
 	sock, _ := c.Conn.(*socket.Conn)
 	readerIsLate := sock != nil && sock.Unattended()
 	if c.reading.Load() && !c.ended.Load() && !readerIsLate {

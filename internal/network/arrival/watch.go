@@ -15,6 +15,7 @@ import (
 type Watch struct {
 	last    atomic.Pointer[beat]
 	silence atomic.Int64
+	prober  prober
 }
 
 // A beat is the pulse, and what [Missed] was then.
@@ -33,6 +34,7 @@ func NewWatch() *Watch {
 // Start has w run until ctx ends. It is called at most once.
 func (w *Watch) Start(ctx context.Context) {
 	w.beat()
+	go w.prober.run(ctx)
 	go func() {
 		every := time.NewTicker(lease.Beat)
 		defer every.Stop()

@@ -65,7 +65,12 @@ type Input struct {
 	SinceAck  time.Duration
 	LeastTrip time.Duration
 	Resent    bool // this side has had to send something again
+
+	Unanswered int // probes, or copies of one segment, since the other side was last heard
 }
+
+// Silence returns for how long nothing has come from the other side.
+func (in Input) Silence() time.Duration { return min(in.SinceAck, in.SinceData) }
 
 // Input is zero for anything but TCP.
 func (i Inspector) Input() Input { return inputQuery.ask(i) }
@@ -75,6 +80,19 @@ func (i Inspector) Unread() int { return unreadQuery.ask(i) }
 
 // Acknowledge sends the acknowledgement that TCP may be delaying.
 func (i Inspector) Acknowledge() { i.control(acknowledge) }
+
+// ProbeEvery is the shortest silence after which Linux will send a keepalive probe.
+const ProbeEvery = time.Second
+
+// ProbeOften has TCP probe the other side whenever that has been silent for [ProbeEvery].
+// After about two minutes without an answer, the connection breaks.
+func (i Inspector) ProbeOften() { i.control(func(fd uintptr) { probe(fd, ProbeEvery, 127) }) }
+
+// ProbeRarely goes back to Go's defaults.
+func (i Inspector) ProbeRarely() { i.control(func(fd uintptr) { probe(fd, 15*time.Second, 9) }) }
+
+// ProbeAgain repeats a keepalive probe that has had no answer.
+func (i Inspector) ProbeAgain() { i.control(probeAgain) }
 
 // A PeerState says how much of a connection is left.
 type PeerState uint8

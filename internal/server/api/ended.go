@@ -28,6 +28,7 @@ func (c *conn) noteEnd() {
 	if !isClosed(c.inputOver) {
 		close(c.inputOver)
 		close(c.unblock)
+		c.arrivals.InputEnded()
 	}
 	s := c.server
 	if c.calls == 0 && c.out.unsent() == 0 || s.stopping.Load() {

@@ -1,0 +1,75 @@
+package arrival
+
+import (
+	"io"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/model/lease"
+	"github.com/tallyhoe/verdict/internal/network/socket"
+)
+
+// cutsFound plays both kernels of an idle connection, whose prober runs at the given interval.
+func cutsFound(span, every time.Duration, lost func(at time.Duration) bool) (n int) {
+	const step = 10 * time.Millisecond
+	c := probed{cuts: new(cuts)}
+	var heard, answered time.Duration
+	next, unanswered, wasCut := socket.ProbeEvery, 0, false
+	for now := step; now < span; now += step {
+		if now >= next {
+			next, unanswered = now+socket.ProbeEvery, unanswered+1
+			if !lost(now) && now-answered >= answerGap {
+				if answered = now; !lost(now) {
+					heard, unanswered = now, 0
+				}
+			}
+		}
+		if now%every == 0 && c.nextLook <= now && c.look(socket.Input{SinceAck: now - heard, SinceData: now, Unanswered: unanswered}, now) {
+			next = now
+		}
+		last := c.cuts.last.Load()
+		isCut := last != nil && last.To == ongoing
+		if isCut && !wasCut {
+			n++
+		}
+		wasCut = isCut
+	}
+	return n
+}
+
+func TestEveryCutOfTwoSecondsIsFound(t *testing.T) {
+	for from := time.Second; from < 2*time.Second; from += 10 * time.Millisecond {
+		if n := cutsFound(time.Minute, lease.Beat, func(at time.Duration) bool { return at >= from && at < from+2*time.Second }); n != 1 {
+			t.Errorf("a cut from %v was found %d times", from, n)
+		}
+	}
+}
+
+func TestLossIsRarelyTakenForACutHoweverLateTheProberIs(t *testing.T) {
+	for _, every := range []time.Duration{lease.Beat, 730 * time.Millisecond, 3 * time.Second} {
+		random := rand.New(rand.NewPCG(1, 2))
+		if n := cutsFound(20_000*time.Second, every, func(time.Duration) bool { return random.IntN(100) == 0 }); n > 8 {
+			t.Errorf("with a look every %v, a loss of 1%% made %d cuts in 20,000 probes", every, n)
+		}
+	}
+}
+
+func TestOnlyTheFirstInputAfterACutIsLateAlsoIfTheReaderWasBusy(t *testing.T) {
+	client, accept := connect(t, "tcp")
+	c := accept()
+	io.WriteString(client, "a")
+	waiting := next(t, c, 2)
+	heard := Now()
+	time.Sleep(answerGap + 2*lease.Beat)
+	c.cuts.begin(heard, Now())
+	if waiting.Client.Seen(Now()) > heard {
+		t.Error("a client that is cut off renews its leases")
+	}
+	for _, late := range []bool{true, false} {
+		io.WriteString(client, "b")
+		if l := next(t, c, 2); (l.Sent == lease.Past) != late {
+			t.Errorf("a write is dated %v, and late should be %v", l.Sent, late)
+		}
+	}
+}
