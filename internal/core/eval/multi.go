@@ -1,12 +1,13 @@
 package eval
 
 import (
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/effect"
 	"github.com/tallyhoe/verdict/internal/model/value"
 )
 
-// multi evaluates a transaction. A command that fails does not stop the others.
+// multi evaluates a transaction. A command that fails does not stop the others, unless Redis would have run it.
 func (e *Evaluator) multi(w command.Write) value.Value {
 	t := &e.tx
 	guards, queue := w.Multi()
@@ -22,6 +23,7 @@ func (e *Evaluator) multi(w command.Write) value.Value {
 	dropped := 0
 	for q := range queue.All() {
 		var v value.Value
+		t.beyond = false
 		switch {
 		case q.Write != nil:
 			v = t.Write(q.Write)
@@ -32,6 +34,10 @@ func (e *Evaluator) multi(w command.Write) value.Value {
 		}
 		if t.stopped() {
 			return errTooMuchWork
+		}
+		beyond := t.beyond || v.Kind == value.TooLarge || t.scripts.Exceeded()
+		if beyond && v.Failed() && t.rules.Level >= cluster.AbortLevel {
+			return value.ErrorOf("ERR the transaction changed nothing, because one of its commands is beyond what Verdict can do: " + v.Message())
 		}
 		e.reply = v.Append(e.reply)
 		if t.exceeded() {

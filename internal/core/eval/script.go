@@ -66,6 +66,7 @@ func (h *scriptHost) Call(args [][]byte) (value.Value, lua.Cost) {
 	before := len(h.tx.effects)
 	h.steps = 0
 	reply, err := h.evaluate(args)
+	h.tx.beyond = h.tx.beyond || syntax.IsLimit(err) || reply.Kind == value.TooLarge || reply.Kind == value.ReplyTooLarge
 	if err != nil {
 		reply, h.steps = value.ErrorOf(err.Error()), h.steps+errorSteps
 	}
@@ -92,6 +93,7 @@ func (h *scriptHost) evaluate(args [][]byte) (none value.Value, err error) {
 	case c == nil && len(args) == 1 && syntax.Is(args[0], "ping"):
 		return value.WithBody(value.Status, []byte("PONG")), nil
 	case c == nil || c.IsScript():
+		h.tx.beyond = true
 		return none, syntax.Failf("ERR Unknown Redis command called from script: %s; a script has those on strings, keys and pools, and TIME", syntax.Quote(args[0]))
 	case !c.Takes(len(args)):
 		return none, syntax.ErrArity(c.Name)
@@ -149,6 +151,7 @@ func encodedSize(args [][]byte) (size int) {
 // admit charges for a command's keys, if they are in the script's slot.
 func (h *scriptHost) admit(slot int, keys iter.Seq[[]byte]) error {
 	if slot != h.slot {
+		h.tx.beyond = true
 		return syntax.Failure("ERR Script attempted to access a key outside the slot of its KEYS; declare a key, and give all a common {tag}")
 	}
 	for key := range keys {

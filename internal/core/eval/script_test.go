@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tallyhoe/verdict/internal/core/kv"
+	"github.com/tallyhoe/verdict/internal/core/machine"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/syntax"
@@ -84,11 +86,14 @@ func TestTheScriptsOfATransactionShareTheirLimits(t *testing.T) {
 	for range 3 {
 		queue = queue.With(command.Queued{Write: script("eval", "for i = 1, 1e5 do end return redis.call('incr', KEYS[1])", "1 n")})
 	}
-	g := newGroup()
-	if got := show(g.write(command.NewMulti(nil, nil, queue))); strings.Count(got, "500,000 steps") != 1 {
-		t.Errorf("got %s", got)
+	old := &group{Machine: machine.Of(kv.New(0, kv.Heap, 1))}
+	old.KV.Begin(1, 1, kv.Stamp{Time: epoch, Level: cluster.AbortLevel - 1, MarksSums: true})
+	for g, want := range map[*group]string{old: ":3", newGroup(): ":1"} {
+		if got := show(g.write(command.NewMulti(nil, nil, queue))); strings.Count(got, "500,000 steps") != 1 {
+			t.Errorf("got %s", got)
+		}
+		g.expect(t, "incr n -> "+want)
 	}
-	g.expect(t, "incr n -> :3")
 }
 
 func BenchmarkScript(b *testing.B) {

@@ -25,6 +25,8 @@ type Tx struct {
 	holdName []byte
 	fetched  command.Items
 	scripts  lua.Budget
+
+	beyond bool // a script's command was refused, and Redis might have run it
 }
 
 func (t *Tx) begin(view kv.View, asOf int64) {

@@ -160,3 +160,6 @@ func (b *buffer) add(s string) {
 }
 
 func (b *buffer) String() string { return string(b.bytes) }
+
+// Exceeded reports whether a script has been stopped at a limit.
+func (b *Budget) Exceeded() bool { return b.exceeded != "" }

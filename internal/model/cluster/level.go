@@ -39,6 +39,10 @@ const (
 	RefusalLevel Level = 10 // a refusal for lack of room voids a client's ID, whatever command follows
 	ExcessLevel  Level = 10 // an entry says how far group time is ahead of the voters' clocks
 
+	AbortLevel Level = 10 // a transaction changes nothing if one of its commands fails where Redis would run it
+
+	BriefFilterLevel Level = 10 // a threshold of brief IDs has a filter, so that a release by script can pass it
+
 	DueLevel Level = 10 // a forward says which of its stream's proposals are soon due
 
 	CursorNewsLevel Level = 10 // a replica tells the others how far back the readers of its feed are
