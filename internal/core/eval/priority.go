@@ -12,6 +12,12 @@ import (
 // version but [kv.AsTheyAre] it must never rise, so [kv.Ordinary] is always safe.
 func (e *Evaluator) Priority(view kv.View, w command.Write, version uint64) kv.Priority {
 	p, kind := e.priorityByForm(view, w, version), w.Kind()
+	if version == kv.AtBest {
+		if kind == command.General || kind == command.Multi || kind == command.Watch {
+			return kv.Releases
+		}
+		return kv.Ordinary
+	}
 	mayRelease := kind == command.General || kind == command.Multi || kind == command.Txn && p == kv.Releases
 	if version == kv.AsTheyAre && (mayRelease || kind == command.Watch) {
 		return e.priorityByEffects(view, w, p)

@@ -68,11 +68,8 @@ func (s *State) closeDate(date int64, ids int) {
 		refused.add(row(b.rows.at(n)).id(date))
 	}
 	i, _ = s.thresholds.search(date)
-	s.thresholds = slices.Insert(s.thresholds, i, threshold{date, s.keys.version, aboveAll, refused})
+	s.addThreshold(i, threshold{date, s.keys.version, aboveAll, refused})
 	s.forgetRefusals(date, date+1)
-	for s.filterBytes += len(refused); s.filterBytes > maxFilterBytes; {
-		s.dropOldestFilter()
-	}
 }
 
 func (s *State) dropOldestFilter() {

@@ -7,7 +7,6 @@ import (
 
 	"pgregory.net/rapid"
 
-	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
@@ -134,8 +133,7 @@ func TestReleasesPassWhileNotEvenRefusalsHaveRoom(t *testing.T) {
 	}
 }
 
-func TestAPlainReleaseThatReadsPassesInAShortage(plain *testing.T) {
-	t := mark.OpenBug(plain, "room-5", "the release")
+func TestAPlainReleaseThatReadsPassesInAShortage(t *testing.T) {
 	d := newDriver(Heap)
 	d.do(set(seat(0), []byte("ann"), 0))
 	d.lack(room.OldBrief | room.Brief)
@@ -179,4 +177,26 @@ func TestAFastClocksRefusalStopsNoOtherID(t *testing.T) {
 	equal(t, "the fast client's write", o.Reason, outcome.NoRoom)
 	d.begin(Stamp{Time: later, Short: room.OldBrief, Level: cluster.NewestLevel})
 	equal(t, "another, once there is room", d.apply(txnOf(set(seat(0), nil, 0))).Status, outcome.Committed)
+}
+
+func TestARefusedPlainWriteStaysRefusedWhenItWouldHaveBecomeARelease(t *testing.T) {
+	for _, level := range []cluster.Level{cluster.BriefFilterLevel - 1, cluster.BriefFilterLevel} {
+		d := newDriver(Heap)
+		full := room.OldBrief | room.Brief
+		d.begin(Stamp{Short: full, Level: level})
+		release := command.NewMulti(nil, nil, command.Queue(nil).With(queuedRead(seat(0))).With(queuedWrite(del(seat(0)))))
+		id := outcome.NewBriefID(d.Time(), 1, 4)
+		for i := range 3 * briefFilterDates {
+			o, _ := d.Apply(id, release, 0)
+			equal(t, "the reason", o.Reason, outcome.NoRoom)
+			d.Apply(outcome.NewID(d.Time(), 2, 4), txnOf(set(seat(0), []byte("ann"), 0)), 0)
+			d.begin(Stamp{Time: d.Time() + 1100, Short: full, Level: cluster.BriefFilterLevel})
+			d.Apply(outcome.NewBriefID(d.Time(), 3, 4), txnOf(set(seat(1), nil, 0)), 0)
+			counted := d.filterBytes
+			d.reload(t)
+			equal(t, "the bytes of filters", d.filterBytes, counted)
+			equal(t, "they are bounded", counted <= briefFilterDates*briefFilterIDs*bytesPerID, true)
+			d.begin(Stamp{Short: []room.Shortage{0, full}[i%2], Level: cluster.BriefFilterLevel})
+		}
+	}
 }

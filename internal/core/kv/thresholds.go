@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/model/room"
 )
@@ -22,6 +23,9 @@ import (
 //  3. A threshold stays until its bucket's IDs have expired.
 //
 // So a write that has been refused once is refused for good.
+//
+// Some writes show their priority only when they run, and that can rise. The latest thresholds
+// of brief IDs let those pass by it, and keep the IDs of those that they have refused in a filter.
 type threshold struct {
 	date    int64
 	version uint64
@@ -81,6 +85,18 @@ type Judge func(version uint64) Priority
 // AsTheyAre stands for a version where a write's priority may rise later, and so can rest on anything.
 const AsTheyAre = math.MaxUint64
 
+// AtBest stands for a version where the keys are as they would best suit a write that shows its priority only when it runs.
+// Any other write is Ordinary there.
+const AtBest = AsTheyAre - 1
+
+// A threshold of brief IDs has a filter for so many of them, for so many dates. Both belong to the log's format.
+const briefFilterIDs, briefFilterDates = 16 << 10, 3
+
+// mayPassByEffects reports whether a write that is below t by its form must yet be judged [AsTheyAre]. Once false, it stays so.
+func (t threshold) mayPassByEffects(id outcome.ID, priority Judge) bool {
+	return !t.refused.has(id) && priority(AtBest) >= t.minimum
+}
+
 // AlreadyRefused returns the refusal of a write whose id has no outcome, if a threshold has settled that already.
 // void is the reason for which the write voids its ID, or 0.
 func (s *State) AlreadyRefused(id outcome.ID, void outcome.Reason, priority Judge) (outcome.Outcome, bool) {
@@ -91,7 +107,8 @@ func (s *State) AlreadyRefused(id outcome.ID, void outcome.Reason, priority Judg
 	case void != 0:
 		return outcome.Refusal(void), s.thresholds[i].minimum == aboveAll
 	}
-	return outcome.Refusal(outcome.NoRoom), priority(s.thresholds[i].version) < s.thresholds[i].minimum
+	t := s.thresholds[i]
+	return outcome.Refusal(outcome.NoRoom), priority(t.version) < t.minimum && !t.mayPassByEffects(id, priority)
 }
 
 // leastPriority returns the priority that the current entry's stamp demands of a write under id.
@@ -124,23 +141,46 @@ func (s *State) Refuse(id outcome.ID, void outcome.Reason, priority Judge) outco
 }
 
 func (s *State) refuseByThreshold(id outcome.ID, void outcome.Reason, priority Judge) outcome.Reason {
-	t := threshold{bucketDate(id), s.keys.version, s.leastPriority(id), nil}
+	t := threshold{bucketDate(id), s.keys.version, Ordinary, nil}
 	i, found := s.thresholds.search(t.date)
 	if found {
-		t.version, t.minimum = s.thresholds[i].version, max(t.minimum, s.thresholds[i].minimum)
+		t = s.thresholds[i]
 	}
+	t.minimum = max(t.minimum, s.leastPriority(id))
 	if t.minimum == Ordinary || priority(t.version) >= t.minimum {
 		return 0
+	}
+	if !found && s.level >= cluster.BriefFilterLevel {
+		t.refused = newFilter(briefFilterIDs)
+	}
+	if t.mayPassByEffects(id, priority) {
+		if priority(AsTheyAre) >= t.minimum {
+			return 0
+		}
+		t.refused.add(id)
 	}
 	why := outcome.NoRoom
 	if void != 0 { // only a threshold that stops all writes can void an ID without a row
 		why, t.minimum = void, aboveAll
 	}
 	if !found {
-		s.thresholds = slices.Insert(s.thresholds, i, t)
+		s.addThreshold(i, t)
 	}
-	s.thresholds[i] = t
+	s.thresholds[i].minimum = t.minimum
 	return why
+}
+
+// addThreshold inserts t at i. The brief dates that are long before it lose their filters.
+func (s *State) addThreshold(i int, t threshold) {
+	s.thresholds = slices.Insert(s.thresholds, i, t)
+	for j, old := range s.thresholds[:i] {
+		if old.date >= briefDates && old.date <= t.date-briefFilterDates {
+			s.filterBytes, s.thresholds[j].refused = s.filterBytes-len(old.refused), nil
+		}
+	}
+	for s.filterBytes += len(t.refused); s.filterBytes > maxFilterBytes; {
+		s.dropOldestFilter()
+	}
 }
 
 const (
