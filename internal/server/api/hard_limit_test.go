@@ -5,9 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
-	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
@@ -29,8 +27,7 @@ func TestASmallCommandOfManyWordsIsNotRefusedAtTheHardLimit(t *testing.T) {
 
 // Other clients hold all the room, and the write's group elects a leader while the write waits for some.
 func TestALargeWriteHasAPromptVerdictAtTheHardLimit(t *testing.T) {
-	marked := mark.OpenBug(t, "A42", "the write has no answer")
-	r := start(marked)
+	r := start(t, func(s *Server) { s.budget.maxWait = 2 * testTimeout })
 	c := r.dial()
 	defer r.takeAllRoom()()
 	c.send("REQ " + testID(1) + " FAILFAST SET a " + strings.Repeat("v", 20_000))
@@ -40,10 +37,8 @@ func TestALargeWriteHasAPromptVerdictAtTheHardLimit(t *testing.T) {
 			m.Groups[g].Term++
 		}
 	})
-	must(t, c.SetReadDeadline(time.Now().Add(2*r.cfg.ElectionTimeout)))
-	if _, err := c.Read(make([]byte, 1)); err != nil {
-		marked.Errorf("the write has no answer after two election timeouts: %v", err)
-	}
+	c.want("-" + string(errNoRoomToRun))
+	c.expect("CANCEL a "+testID(1), "[not-applied …")
 }
 
 func TestASmallTransactionOfManyWatchesIsNotRefusedAtTheHardLimit(t *testing.T) {

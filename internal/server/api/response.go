@@ -97,7 +97,7 @@ func (p *pipeline) roomToFetch(k *call, size int) roomAnswer {
 	case isHead && p.fetchingAside+int64(size) <= smallAnswer:
 		return granted
 	}
-	got := p.seek(size, forAnswers)
+	got := p.seekInTime(size, forAnswers)
 	if got == refused && (!isHead || size <= smallAnswer) {
 		return notYet
 	}

@@ -53,7 +53,10 @@ const (
 )
 
 // A shortage is a time in which a connection keeps asking for room, and gets none.
-type shortage struct{ began, latest time.Duration }
+type shortage struct {
+	began, latest time.Duration
+	due           time.Duration // when it must end for a verdict's sake, or 0
+}
 
 // seek asks for n bytes of room, which the caller must add to the account at once.
 // A shortage outlasts a refusal, so that the commands of a pipeline do not each wait anew.
@@ -67,7 +70,7 @@ func (p *pipeline) seek(n int, limit ceiling) roomAnswer {
 	b, now := p.account.budget, p.env.uptime()
 	b.noteShortage()
 	if p.shortage.latest == 0 || now-p.shortage.latest > 10*recheckEvery {
-		p.shortage.began = now
+		p.shortage = shortage{began: now}
 	}
 	p.shortage.latest = now
 	if now-p.shortage.began >= b.maxWait || p.broken || p.env.dismissing.Load() {
@@ -75,6 +78,25 @@ func (p *pipeline) seek(n int, limit ceiling) roomAnswer {
 	}
 	return notYet
 }
+
+// seekInTime is seek for what a verdict may wait behind. That is due soon after an election. A command
+// that has no room has not been read, and nor have those behind it, so the election of any group counts.
+func (p *pipeline) seekInTime(n int, limit ceiling) roomAnswer {
+	got, s := p.seek(n, limit), &p.shortage
+	if got != notYet {
+		return got
+	}
+	if e := p.env.lastElection.Load(); s.due == 0 && e != nil && s.began < e.at+2*e.timeout {
+		s.due = e.at + e.timeout
+	}
+	if s.due != 0 && s.latest >= s.due {
+		return refused
+	}
+	return notYet
+}
+
+// An election is one that the node has heard of, with the election timeout then.
+type election struct{ at, timeout time.Duration }
 
 func (p *pipeline) recheckSoon() { p.wantsRecheck = true }
 
@@ -108,11 +130,11 @@ func (c *conn) claim(n int, limit ceiling) error {
 		c.exemptWaiting()
 		got = granted
 		if !c.isSmall(n) {
-			got = c.seek(n, limit)
+			got = c.seekInTime(n, limit)
 		}
-		return got == granted || got == refused && large
+		return got == granted || got == refused && large || !large && c.lostSmallRoom(n)
 	})
-	if got == refused {
+	if got != granted {
 		return errNoRoomToRun
 	}
 	c.account.claimed += int64(n)
@@ -121,10 +143,10 @@ func (c *conn) claim(n int, limit ceiling) error {
 
 // awaitRoom makes the reader wait for n bytes of room, which it must add to the account at once.
 func (c *conn) awaitRoom(n int, limit ceiling) error {
-	got := c.seek(n, limit)
+	got := c.seekInTime(n, limit)
 	if got == notYet {
 		c.await(func() bool {
-			got = c.seek(n, limit)
+			got = c.seekInTime(n, limit)
 			return got != notYet || c.server.stopping.Load() // the command has not begun
 		})
 	}
@@ -150,7 +172,7 @@ func (c *conn) hasRoom() bool {
 		return false
 	}
 	c.exemptWaiting()
-	return c.isSmall(callCost) || c.seek(callCost, forAnswers) == granted
+	return c.isSmall(callCost) || c.seek(callCost, forAnswers) == granted || c.lostSmallRoom(callCost)
 }
 
 // replyIfRoom is reply for one that may be large though its command is small.

@@ -112,12 +112,13 @@ type Server struct {
 
 // A pipelineEnv is the part of a Server that a [pipeline] may use.
 type pipelineEnv struct {
-	backend    Backend
-	groups     int
-	dismissing atomic.Bool // half the time for stopping is gone, so no more calls are run
-	slow       slowLog
-	cfg        Config
-	started    time.Time
+	backend      Backend
+	groups       int
+	dismissing   atomic.Bool // half the time for stopping is gone, so no more calls are run
+	lastElection atomic.Pointer[election]
+	slow         slowLog
+	cfg          Config
+	started      time.Time
 }
 
 func (e *pipelineEnv) uptime() time.Duration { return time.Since(e.started) }

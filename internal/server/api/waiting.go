@@ -148,6 +148,16 @@ func (p *pipeline) exemptWaiting() {
 	e.bytes = min(e.most, p.waitingCost())
 }
 
+// lostSmallRoom reports whether groups that wait leave less than n bytes of the small room, and nothing else is held.
+// Nothing will give that room back in time, so commands are refused. A client that keeps its credit turns to another node by itself.
+func (p *pipeline) lostSmallRoom(n int) bool {
+	if p.loads == nil || p.account.reserved {
+		return false
+	}
+	waiting := p.waitingCost()
+	return waiting-p.exemption.bytes+p.account.claimed+int64(n) > smallRoom && p.account.held == waiting
+}
+
 // refuseIfWaiting fails if the connection is full, and g is one of the groups that fill it, or the command is too large for what is left.
 func (p *pipeline) refuseIfWaiting(g cluster.GroupID, a attempt) error {
 	needsExemption := p.exemption.bytes > 0 && p.account.held+p.account.claimed > smallRoom
