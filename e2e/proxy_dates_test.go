@@ -170,3 +170,54 @@ func TestABlockEndsIfItsConnectionFillsWithInput(t *testing.T) {
 		reader.Close()
 	}
 }
+
+// The block is shorter than a lease, and the hang-up waits in the client's machine.
+func TestAWriteBehindABlockWaitsForASignOfItsClient(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux shows a hang-up behind unread input")
+	}
+	t.Parallel()
+	c := startCluster(t, local.Config{Nodes: 1})
+	for _, addr := range []string{c.Addrs()[0], startSidecar(t, c).addr} {
+		other := dial(t, addr)
+		eventually(t, "a client has hung up before its block ended", func() bool {
+			other.store("seat", "sold")
+			reader := dial(t, addr)
+			reader.expect("OK", "CLIENT", "SETNAME", "blocked")
+			began := time.Now()
+			io.WriteString(reader, "CHANGES {quiet} $ BLOCK 90\r\nDEL seat\r\n"+strings.Repeat("GET "+strings.Repeat("x", 1000)+"\r\n", 400))
+			reader.Close()
+			inTime := time.Since(began) < 80*time.Millisecond
+			eventually(t, "it is forgotten", func() bool { return !strings.Contains(fmt.Sprint(other.do("CLIENT", "LIST")), "name=blocked") })
+			return inTime
+		})
+		same(t, other.served("GET", "seat"), "sold")
+	}
+}
+
+// The pipeline is served steadily, and has no end. Without the handshake it would be a bulk load.
+func TestALibrarysPipelineHasOneTimeoutHoweverLongItIs(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("the sizes are those of Linux's buffers")
+	}
+	heavy(t)
+	t.Parallel()
+	c := startCluster(t, local.Config{Nodes: 1})
+	conn := dial(t, startSidecar(t, c, "--timeout", "1s").addr)
+	conn.do("HELLO", 2)
+	commands := strings.Repeat("SET n "+strings.Repeat("v", 1000)+"\r\nSTRLEN n\r\n", 1000)
+	go func() {
+		for err := error(nil); err == nil; {
+			_, err = io.WriteString(conn, commands)
+		}
+	}()
+	defer conn.Close()
+	for began := time.Now(); time.Since(began) < 30*time.Second; {
+		reply, err := conn.receive()
+		must(t, err)
+		if isError(reply, "NOTAPPLIED") || isError(reply, "REFUSED") || isError(reply, "NOTREADY") {
+			return
+		}
+	}
+	t.Error("the pipeline was served for thirty timeouts")
+}

@@ -1,7 +1,5 @@
 # gateway-5. A pipeline's timeouts added up, and go-redis ran it twice
 
-**Partly mended.** No marked test shows what is left.
-
 **Found by** a model that tested the clients and the proxy of d0d74786.
 
 **How it showed.** With some groups down, a pipeline of 2,000 holds and 20 `MGET`s took 7.6 s at the proxy. go-redis resent it after 5 s, and up to 2,351 winners were told that they had lost.
@@ -31,7 +29,12 @@ The proxy's receive buffer is now fixed, since Linux may grow it to 32 MiB, and 
 | 1,000,000 `INCR`s of one key | 3.4 s | 3.6 s |
 | 25,000 `SET`s of 4 KB | 1.3 s | 0.9 s |
 
-**What remains.** A pipeline of several MiB that is served steadily looks like a bulk load, and can outlast a library's timeout. Nodes have no timeout, and are unchanged.
+**A pipeline of several MiB** that was served steadily still looked like a bulk load, and could outlast its library's timeout. The two differ in one thing: a library begins with `HELLO` or `CLIENT SETINFO`, and `redis-cli --pipe` does not.
+So once such a connection has sent a plain write, the ledger makes no guesses, and a burst has one timeout however long it is. The reader gives the client's process 40 ms to go on, as on a Unix socket.
+A library that loads in bulk through the proxy must now send pipelines that take under 2.5 s. Judging by whether the client reads its replies was argued and dropped: with large values, its kernel holds the replies to 50 MB.
 
-**Tests.** TestEveryPieceOfAPipelineIsTimedFromWhenItCame. For the ledger, TestInputThatWaitsUnreadIsTimedFromItsOwnArrival and TestABulkLoadIsTimedFromWhenItsLastMegabyteBegan.
+**What no server can mend.** A server does not know its client's timeout, and a slow link can make any pipeline outlast it. A library without a handshake also sends the very bytes of a bulk load.
+What such a library resends is a new write, as in [history-16](history-16-the-guide-let-libraries-resend.md). The same holds at nodes, which have no timeout.
+
+**Tests.** TestEveryPieceOfAPipelineIsTimedFromWhenItCame and TestALibrarysPipelineHasOneTimeoutHoweverLongItIs. For the ledger, TestInputThatWaitsUnreadIsTimedFromItsOwnArrival and TestABulkLoadIsTimedFromWhenItsLastMegabyteBegan.
 TestADelayCoversWaitsThatOverlap went with its mechanism; TestAPipelinesTimeoutsDoNotAddUpInAProxy keeps its scenario.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/core/kv"
 	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/effect"
@@ -113,5 +114,20 @@ func TestACursorInUseOutlivesTheReplicaThatServedIt(t *testing.T) {
 	g.restart(3, 2)
 	if s := g.await(20); s != Complete {
 		t.Errorf("the status is %v", s)
+	}
+}
+
+// No server can pass both this and TestAReaderDoesNotWaitForADeadReplicaForEver.
+func TestNoPauseOfAReplicaTrimsTheChangesThatItKeeps(t *testing.T) {
+	open := mark.OpenBug(t, "history-7", "still has them")
+	g := newTrio()
+	g.restart(1, 3)
+	g.paused = 3
+	during := g.await(10 * patience)
+	g.paused = 0
+	g.servers[3].Reach(After(3))
+	g.run(10)
+	if after := g.await(20); during == Trimmed && after == Complete {
+		open.Error("the changes were called trimmed, and a replica still has them")
 	}
 }

@@ -38,6 +38,7 @@ type Conn struct {
 	net.Conn
 	BeforeWait func() // is called before the reader waits for anything but input
 	Timed      bool   // [Conn.Came] will be asked
+	Impatient  bool   // its client may time a whole burst as one pipeline, so [Conn.Came] must too
 
 	watch  *Watch
 	kernel socket.Inspector
@@ -162,7 +163,7 @@ func (c *Conn) noteInput(n int, filled bool) {
 	}
 	if c.Timed && !b.open {
 		c.ledger.restart(c.watch.Pulse(now).Unnoticed(now))
-	} else if c.Timed {
+	} else if c.Timed && !c.Impatient {
 		c.ledger.guess(now, c.kernel.Unread()+longestPipeline)
 	}
 	switch {
@@ -217,8 +218,9 @@ func (c *Conn) awaitMore() bool {
 }
 
 // awaitWriter is awaitMore for a Unix socket. There it is the client's process that keeps the rest, and must run to send it.
+// So it does with a pipeline that is larger than TCP's buffers.
 func (c *Conn) awaitWriter() bool {
-	if _, local := c.Conn.(*net.UnixConn); !local || c.burst.bytes-c.burst.drained < windowFull {
+	if _, local := c.Conn.(*net.UnixConn); !local && !c.Impatient || c.burst.bytes-c.burst.drained < windowFull {
 		return false
 	}
 	c.burst.drained = c.burst.bytes

@@ -6,13 +6,8 @@ import "time"
 // a server that stops must not leave in the middle of a pipeline with plain writes, nor before the client has read its replies.
 // Neither can be seen for certain. It allows time for both, unless the client closes first.
 
-const (
-	// restOfPipeline is for how long a connection is still read, and refused, once it has no input left.
-	restOfPipeline = time.Second
-
-	// busyClient is for how long after a reply a client may have yet to read it.
-	busyClient = 5 * time.Second
-)
+// busyClient is for how long after a reply a client may have yet to read it, or to send the rest of its pipeline.
+const busyClient = 5 * time.Second
 
 // mayResendUntil returns until when a stopping server must reckon that the end of c makes its client repeat a write.
 func (c *conn) mayResendUntil() time.Time {
@@ -31,10 +26,6 @@ func (r *reader) readsOn() bool {
 	r.mu.lockFor(r.reading)
 	defer r.mu.Unlock()
 	now := time.Now()
-	unfinished := len(r.input) > 0 || !r.lookahead.empty() || r.arrivals.Pending()
-	if r.caughtUp.IsZero() && !unfinished {
-		r.caughtUp = now
-	}
 	r.sock.SetReadDeadline(now.Add(recheckEvery))
-	return now.Before(r.mayResendUntil()) && (unfinished || r.calls > 0 || now.Sub(r.caughtUp) < restOfPipeline)
+	return now.Before(r.mayResendUntil())
 }

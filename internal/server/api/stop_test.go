@@ -37,7 +37,7 @@ func TestAStopDoesNotResetAClientThatIsBusy(t *testing.T) {
 	c.send("INCR a")
 	r.waitSubmitted(1)
 	go r.Shutdown(t.Context())
-	time.Sleep(restOfPipeline + 3*linger)
+	time.Sleep(time.Second + 3*linger)
 	for range 2 {
 		if _, err := c.Write(encode("GET a")); err != nil && time.Since(began) < busyClient {
 			t.Fatal(err)
@@ -45,4 +45,21 @@ func TestAStopDoesNotResetAClientThatIsBusy(t *testing.T) {
 		time.Sleep(recheckEvery)
 	}
 	c.want("1")
+}
+
+func TestAStopWaitsOutAPauseWithinAPipeline(t *testing.T) {
+	t.Parallel()
+	r := start(t)
+	c := r.dial()
+	began := time.Now()
+	c.send("INCR a")
+	r.waitSubmitted(1)
+	go r.Shutdown(t.Context())
+	eventually(t, "the server is stopping", r.stopping.Load)
+	time.Sleep(2 * time.Second)
+	c.flood("INCR a")
+	c.want("1")
+	if reply := c.receive(); reply != "-"+string(errStopping) && time.Since(began) < busyClient {
+		t.Errorf("the rest of the pipeline got %q", reply)
+	}
 }

@@ -80,7 +80,7 @@ func splitAddr(addr string) (host string, port int64) {
 }
 
 func clusterSlots(dst []byte, c *conn, m *cluster.Map, _ [][]byte) []byte {
-	c.maySum = true
+	c.library = true
 	dst = resp.AppendArray(dst, len(m.Groups))
 	for g := range m.Groups {
 		first, last := cluster.SlotRange(cluster.GroupID(g), len(m.Groups))
@@ -138,7 +138,7 @@ func clusterNodes(dst []byte, c *conn, m *cluster.Map, silent []cluster.NodeID) 
 }
 
 func clusterShards(dst []byte, c *conn, m *cluster.Map, silent []cluster.NodeID) []byte {
-	c.maySum = true
+	c.library = true
 	groups := groupsByMaster(m, c.server.self)
 	dst = resp.AppendArray(dst, len(m.Nodes))
 	for _, n := range m.Nodes {
