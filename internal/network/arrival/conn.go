@@ -46,6 +46,7 @@ type Conn struct {
 
 	sent    time.Duration // the date of what has been read
 	advance bool          // the next read may change it
+	begun   bool          // Advance has been called. Until then, every read changes it
 	burst   burst
 	came    time.Duration // like sent, by the ledger
 	ledger  ledger
@@ -99,7 +100,7 @@ func (w *Watch) Wrap(sock net.Conn) *Conn {
 }
 
 // Advance says that no date will be needed any more for what has been read.
-func (c *Conn) Advance() { c.advance = true }
+func (c *Conn) Advance() { c.advance, c.begun = true, true }
 
 // SetDelay says for how long the reader may have waited to run, since input woke it.
 func (c *Conn) SetDelay(d time.Duration) { c.delay = d }
@@ -150,7 +151,7 @@ func (c *Conn) noteInput(n int, filled bool) {
 		}
 		b.nextDate = b.date
 	}
-	if c.advance {
+	if c.advance || !c.begun {
 		c.sent, c.came, c.advance = b.date, c.ledger.date, false
 	}
 	c.lastRead, c.left, c.awaited, c.unattended = now, now, 0, false

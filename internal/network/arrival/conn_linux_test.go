@@ -230,3 +230,20 @@ func TestABulkLoadIsTimedFromWhenItsLastMegabyteBegan(t *testing.T) {
 		t.Fatal("a healthy cluster would refuse the rest of this load")
 	}
 }
+
+// TLS may read the first commands together with the end of its handshake, before anybody has called Advance.
+func TestInputThatComesWithAHandshakeHasTheDateOfItsLastRead(t *testing.T) {
+	client, accept := connect(t, "tcp")
+	c := accept()
+	for range 2 {
+		time.Sleep(2 * precision)
+		c.recount()
+		before := c.empty
+		io.WriteString(client, "a")
+		_, err := c.Read(make([]byte, 2))
+		must(t, err)
+		if l := c.Lease(); l.Sent < before || c.Came() < before {
+			t.Fatalf("input from %v is dated %v and %v", before, l.Sent, c.Came())
+		}
+	}
+}
