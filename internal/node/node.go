@@ -68,7 +68,8 @@ type Config struct {
 	Plan      room.Plan    // of the process's memory; 0 for none
 	Allocated func() int64 // the bytes that Memory has lent; needed with a Plan
 
-	Frozen []cluster.GroupID // see [Node.Freeze]
+	Frozen  []cluster.GroupID // see [Node.Freeze]
+	Stopped []cluster.GroupID // see [host.Host.SetAside]
 
 	NoteWriteTime func(time.Duration) // if set, is often told [health.Monitor.WriteTime]; it must be quick
 }
@@ -148,6 +149,9 @@ func Start(cfg Config, m *cluster.Map, st *store.Store, saved []store.Replica, t
 	}
 	for _, r := range saved {
 		n.shardFor(r.Group).host.Start(r.Saved, r.KV)
+	}
+	for _, g := range cfg.Stopped {
+		n.shardFor(g).host.SetAside(g)
 	}
 	for _, g := range cfg.Frozen {
 		n.shardFor(g).host.Freeze(g)

@@ -15,7 +15,7 @@ The node writes nothing more for the group, so the files stay as they are. It pa
 | Retire the replica to a file, as a lossy recovery does | Its state is half applied. And if a bug stops all five, a mended release could no longer bring them back. |
 | Recover from every panic in a group's turn | The tracker holds clients' requests, and cannot be closed. |
 
-**Cost.** The node cannot cut its log while a replica is stopped. If nobody acts, its disk fills, and its other groups then refuse new keys.
+**Cost.** The node [cannot cut its log](stopped-1-a-stopped-replica-pins-the-log.md) while such a replica is stopped. If nobody acts, its disk fills, and its other groups then refuse new keys.
 
 These still end the process, since they concern more than one replica: a failure of the allocator, a sync mark that cannot be emptied, a malformed answer from a peer, and a leader's forecast that errs. So does a misfit among the last entries of a replica that is being frozen or retired, but only once.
 

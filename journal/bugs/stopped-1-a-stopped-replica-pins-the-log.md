@@ -1,9 +1,24 @@
-# stopped-1. A stopped replica pins its node's log
+# stopped-1. A stopped replica pinned its node's log
 
-**Open, and no test shows it.**
+Mended for a replica with another history. **Open** for one that an entry does not fit, which now takes a further bug.
 
-**Found by** the models that worked on [consensus-1](consensus-1-two-histories-unnoticed.md), whose fix stops a replica that has another history. It was not reproduced for this entry.
+**Found by** the models that worked on [consensus-1](consensus-1-two-histories-unnoticed.md), by reading.
 
-**Cause.** A node's replicas share one log, and the stopped one does not release its part. So that log can be expected to grow.
+**How it showed.** With one replica stopped, another group took 1 GiB of writes, and the node's first segment was still there.
 
-**Not mended.**
+**Cause.** A node's replicas share one log, and only a replica's snapshot releases its part. A stopped one was closed, and took none.
+
+**Fix.** A replica with another history has a sound state. So it is frozen, and stays in memory until the disk asks for its snapshot. The log already carried uncommitted entries forward. The replica keeps all that it had.
+
+| Other options (argued, not built) | Why not |
+|---|---|
+| Retire it to a file | A lossy recovery could then choose it as the source, and no start could run it again. |
+| Have the log carry all its entries forward | They would have to stay in memory, and may be as large as the log's budget. |
+
+**Cost.** The replica's memory is freed at its snapshot, and not at its stop.
+
+**What is open.** After [an entry that does not fit](consensus-2-one-entry-ended-four-processes.md), the state is half changed, and must not be saved. The state before that entry could be rebuilt from the disk, but the log can be read only at a start. That was not built.
+
+**Test.** TestAStoppedReplicaLetsItsNodeCutTheLog fails without the fix.
+
+**Expected to fail:** TestAReplicaThatAnEntryDoesNotFitReleasesTheLog

@@ -24,6 +24,9 @@ func NewSaver(w *world.World, group cluster.GroupID, saved uint64) Saver {
 // Active reports whether a snapshot is under way.
 func (v *Saver) Active() bool { return v.saving != nil }
 
+// Covers reports whether the snapshot on disk reaches index.
+func (v *Saver) Covers(index uint64) bool { return v.saved >= index }
+
 // BeginIfWanted begins a snapshot of sm, if it has changed and the disk wants one.
 func (v *Saver) BeginIfWanted(sm *machine.Machine, self cluster.ReplicaID) {
 	if v.saving == nil && sm.Applied.Index > v.saved && v.w.Disk.WantsSnapshot(v.group) {

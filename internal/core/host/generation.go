@@ -24,7 +24,7 @@ type halted struct {
 	retiring      *replica.Replica // is of an earlier generation, and stays until its state is safe in a file
 	bootstrapping bool             // one is being written to disk
 	waiting       *replica.Replica // has been bootstrapped, and runs once its generation is published
-	stopped       machine.Misfit   // it has been closed, and only its files are left
+	stopped       machine.Misfit   // why it has stopped
 }
 
 // held returns the node's replica, whether or not that runs, or nil.

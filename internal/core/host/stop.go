@@ -7,7 +7,7 @@ import (
 )
 
 // This file stops a replica whose log does not fit, and leaves the node's other groups running.
-// Nothing more is written for its group, so its files stay as they are: they may be the only copy of a write.
+// Its files are kept, since they may be the only copy of a write.
 
 // contain, if deferred, stops the replica at a [machine.Misfit].
 func (g *group) contain() {
@@ -27,6 +27,40 @@ func (g *group) stop(why machine.Misfit) {
 	g.halted, g.needs, g.touched = halted{stopped: why}, needs{}, true
 }
 
+// OtherHistory is the reason for a stop that must outlast the process. Any other may be a bug that the next release has mended.
+const OtherHistory = "its history differs from its group's"
+
+// SetAside stops g's replica for its history, as an earlier run has. Call it before the first Flush.
+func (h *Host) SetAside(id cluster.GroupID) {
+	g := h.touch(id)
+	g.withReplica(func(*replica.Replica) { g.setAside() })
+}
+
+// setAside stops a replica whose state is sound, and can therefore be saved.
+func (g *group) setAside() {
+	g.replica.Freeze()
+	g.replica, g.unsaved = nil, g.replica
+	g.stop(OtherHistory)
+}
+
+func (g *group) saveStopped() (more bool) {
+	if g.unsaved == nil {
+		return false
+	}
+	more, done := g.unsaved.SaveFrozen()
+	if done {
+		g.closeUnsaved()
+	}
+	return more
+}
+
+func (g *group) closeUnsaved() {
+	if g.unsaved != nil {
+		g.unsaved.Close()
+		g.unsaved = nil
+	}
+}
+
 // withReplica calls f with the replica, if one runs.
 func (g *group) withReplica(f func(*replica.Replica)) {
 	defer g.contain()
@@ -35,7 +69,7 @@ func (g *group) withReplica(f func(*replica.Replica)) {
 	}
 }
 
-// Stopped adds to reasons the groups whose replicas have stopped until the next start.
+// Stopped adds to reasons the groups whose replicas have stopped.
 func (h *Host) Stopped(reasons map[cluster.GroupID]string) {
 	for _, g := range h.groups {
 		if g.halted.stopped != "" {

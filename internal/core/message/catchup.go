@@ -51,6 +51,7 @@ type Fetch struct {
 	Urgent bool
 
 	Follows Fingerprinted // the entry at After, from level 10
+	Reign   cluster.Reign // as in [Raft]
 }
 
 func (*Fetch) kind() kind { return kindFetch }
@@ -64,9 +65,10 @@ func (f *Fetch) fields(c *codec) {
 	number(c, &f.BaseIndex)
 	number(c, &f.BaseVersion)
 	flag(c, &f.Urgent)
-	if f.Follows != (Fingerprinted{}) || c.decoding && len(c.buf) > 0 {
+	if f.Follows != (Fingerprinted{}) || f.Reign.Term != 0 || c.decoding && len(c.buf) > 0 {
 		f.Follows.fields(c)
 	}
+	reignFields(c, &f.Reign)
 }
 
 // A Form is what the chunks of a transfer hold.

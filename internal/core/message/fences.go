@@ -73,9 +73,9 @@ func fenceFields(c *codec, f *Fences, d *Doubt) {
 
 func hasOwnFenceFields(f *Fences, d *Doubt) bool { return len(f.Own) > 0 || d.ProvedTo != EntryID{} }
 
-// ownFenceFields are of level 10, and are left out if they say nothing.
-func ownFenceFields(c *codec, f *Fences, d *Doubt) {
-	if hasOwnFenceFields(f, d) || c.decoding && len(c.buf) > 0 {
+// ownFenceFields are of level 10, and are left out if they say nothing and nothing follows.
+func ownFenceFields(c *codec, f *Fences, d *Doubt, followed bool) {
+	if followed || hasOwnFenceFields(f, d) || c.decoding && len(c.buf) > 0 {
 		d.ProvedTo.fields(c)
 		list(c, &f.Own, func(x *OwnFence, c *codec) {
 			number(c, &x.Replica)

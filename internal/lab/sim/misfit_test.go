@@ -5,23 +5,18 @@ import (
 	"testing"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tallyhoe/verdict/internal/lab/mark"
 )
 
 func TestAnEntryThatDoesNotFitStopsOnlyItsReplica(t *testing.T) {
 	for name, replayed := range map[string]bool{"at the start": true, "when it commits": false} {
 		t.Run(name, func(t *testing.T) {
 			tell(t, 3, func(s *stage) {
-				s.replicasMayStop = true
-				s.commit(s.leader)
-				s.pass(timeout)
-				s.a.crash(false)
-				s.a.copyDisk()
+				spoilt := s.spoilLastEntry()
 				saved := &s.a.image[0]
-				saved.entries = slices.Clone(saved.entries)
-				last := &saved.entries[len(saved.entries)-1]
-				*last = &raftpb.Entry{Term: (*last).Term, Index: (*last).Index, Data: append(slices.Clone((*last).Data), 1, 2, 3)}
 				if !replayed {
-					saved.state.Commit = (*last).GetIndex() - 1
+					saved.state.Commit = spoilt - 1
 				}
 				entries := slices.Clone(saved.entries)
 
@@ -38,4 +33,31 @@ func TestAnEntryThatDoesNotFitStopsOnlyItsReplica(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAReplicaThatAnEntryDoesNotFitReleasesTheLog(t *testing.T) {
+	tellTimes(mark.OpenBug(t, "stopped-1", "a snapshot covers"), 1, 3, func(s *stage) {
+		s.snapshotEvery = 1000
+		s.spoilLastEntry()
+		saved := s.a.image[0].snapshot.Index
+		s.snapshotEvery = 1
+		s.start(s.a)
+		s.within(10*timeout, "a snapshot covers the entries before that one", func() bool { return s.a.image[0].snapshot.Index > saved })
+		s.a.crash(false)
+		s.a.rollBack(s.a.copies[0])
+	})
+}
+
+// spoilLastEntry leaves a down, with a copy of its disk from before.
+func (s *stage) spoilLastEntry() (index uint64) {
+	s.replicasMayStop = true
+	s.commit(s.leader)
+	s.pass(timeout)
+	s.a.crash(false)
+	s.a.copyDisk()
+	saved := &s.a.image[0]
+	saved.entries = slices.Clone(saved.entries)
+	last := &saved.entries[len(saved.entries)-1]
+	*last = &raftpb.Entry{Term: (*last).Term, Index: (*last).Index, Data: append(slices.Clone((*last).Data), 1, 2, 3)}
+	return (*last).GetIndex()
 }

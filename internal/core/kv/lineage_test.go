@@ -1,0 +1,38 @@
+package kv
+
+import (
+	"testing"
+
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+)
+
+func TestALineageContradictsOnlyOtherHistories(t *testing.T) {
+	// A history has the time of each entry. Its tens are the term.
+	of := func(times ...int64) (l Lineage) {
+		for i, at := range times {
+			l = l.with(uint64(at/10), uint64(i+1), Stamp{Time: at})
+		}
+		return l
+	}
+	history := []int64{10, 11, 30, 31, 50}
+	for a := range len(history) + 1 {
+		for b := range len(history) + 1 {
+			if of(history[:a]...).Contradicts(of(history[:b]...).Latest()) {
+				t.Errorf("the first %d entries contradict the first %d", a, b)
+			}
+		}
+	}
+	for _, other := range [][]int64{{10, 11, 12}, {10, 11, 20}, {10, 11, 32}, {10, 30}, {10, 11, 30, 60}} {
+		if !of(history...).Contradicts(of(other...).Latest()) {
+			t.Errorf("%v passes for a part of %v", other, history)
+		}
+	}
+
+	var long Lineage
+	for term := range uint64(maxReigns + 5) {
+		long = long.with(term+1, term+1, Stamp{})
+	}
+	if len(long) != maxReigns || long.Contradicts(cluster.Reign{Term: 2, First: 2, Last: 2}) {
+		t.Error("a lineage must be bounded, and not contradict what it has forgotten")
+	}
+}
