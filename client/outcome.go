@@ -37,7 +37,7 @@ type Outcome struct {
 	FirstVerdict time.Duration // from the start until an attempt was first committed or not applied
 
 	body    string // of the reply
-	zeroWon bool   // kept apart, so that equal numbers are equal Results
+	zeroWon bool   // though the Result is null or 0; kept apart, so that equal replies are equal Results
 	lost    bool   // though the Result is neither null nor 0
 }
 
@@ -46,8 +46,7 @@ type Outcome struct {
 // A transaction that another client sent with MULTI has won if it was executed.
 // An Incr wins whatever its sum, and a Del if it removed a key.
 //
-// For SET with GET, GETSET and INCREX it needs the command and its reply. So it is false if the Result is
-// [KindMissing], and means nothing after [Client.Cancel] or [Client.Fate]: send the write again [WithID].
+// After sending SET with GET, GETSET or INCREX, it is false if the Result is [KindMissing]. [Client.Cancel] then tells.
 func (o Outcome) Won() bool { return o.Status == Committed && !o.lost && (o.zeroWon || o.Result.Won()) }
 
 // Reply returns a committed write's whole reply, such as the value that a GETDEL has removed.
@@ -157,11 +156,11 @@ func publish(r engine.Report) Outcome {
 			o.Status = NotApplied
 		}
 	}
-	zeroWon := o.Result.ZeroWon
-	o.Result.ZeroWon = false
+	won := o.Result.Won()
+	o.Result.ZeroWon, o.Result.Misleads = false, false
 	return Outcome{
 		Status: o.Status, ID: r.ID, Position: o.Position, Result: o.Result, Reason: o.Reason, Term: r.Term, Since: r.Since, Err: err,
-		Attempts: r.Attempts, Refusals: r.Refusals, FirstVerdict: r.FirstVerdict, zeroWon: zeroWon,
+		Attempts: r.Attempts, Refusals: r.Refusals, FirstVerdict: r.FirstVerdict, zeroWon: won && !o.Result.Won(), lost: !won && o.Result.Won(),
 	}
 }
 

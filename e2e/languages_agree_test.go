@@ -2,13 +2,13 @@ package e2e
 
 import (
 	"fmt"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/tallyhoe/verdict/client"
 	"github.com/tallyhoe/verdict/internal/lab/local"
-	"github.com/tallyhoe/verdict/internal/lab/mark"
 )
 
 // Gateways in different languages share IDs and carts, so each must understand what another has left.
@@ -99,7 +99,15 @@ func (s conformance) scriptErrors(t *testing.T) {
 
 func (s conformance) unusualLosses(t *testing.T) {
 	for name, d := range s.drivers {
-		expectStory(t, name, func(line string) string { return strings.Fields(d("write - " + line))[0] }, `
+		writeAndCancel := func(line string) string {
+			id := d("id")
+			told := strings.Fields(d("write " + id + " " + line))[0]
+			if later := strings.Fields(d("cancel " + id + " " + strings.Fields(line)[1]))[0]; later != told {
+				return told + ", but after cancel " + later
+			}
+			return told
+		}
+		expectStory(t, name, writeAndCancel, `
 			SET @ ann XX GET                 -> lost
 			SET @ ann NX PX 600000 GET       -> won
 			set @ bob get nx                 -> lost
@@ -123,11 +131,23 @@ func (s conformance) unusualLosses(t *testing.T) {
 
 func TestCancelTellsWhetherASetWithGetHasWon(t *testing.T) {
 	t.Parallel()
-	open := mark.OpenBug(t, "packages-3", "Cancel calls the loser the winner")
-	c := dialClient(t, startCluster(t, local.Config{Nodes: 1, Groups: 1}), client.Options{})
-	same(t, c.Hold(bounded(t), "seat", "ann", 0).Won(), true)
-	bob := c.Do(bounded(t), new(client.Command).Raw("SET", []byte("seat"), []byte("bob"), []byte("NX"), []byte("GET")))
-	if c.Cancel(bounded(t), "seat", bob.ID).Won() {
-		open.Errorf("Cancel calls the loser the winner")
+	o, path := operate(t, local.Config{Nodes: 1, Groups: 1}), filepath.Join(t.TempDir(), "backup")
+	c := dialClient(t, o.Cluster, client.Options{})
+	hold := func(buyer string) client.ID {
+		held := c.Do(bounded(t), new(client.Command).Raw("SET", []byte("seat"), []byte(buyer), []byte("NX"), []byte("GET")))
+		same(t, held.Status, client.Committed)
+		return held.ID
 	}
+	ann, bob := hold("ann"), hold("bob")
+	expectWinner := func(c *client.Client) {
+		for _, id := range []client.ID{ann, bob} {
+			same(t, c.Cancel(bounded(t), "seat", id).Won(), id == ann)
+			same(t, c.Fate(bounded(t), "seat", id, 0).Won(), id == ann)
+		}
+	}
+	expectWinner(c)
+	same(t, len(dial(t, o.Node("n1").Addr).served("CANCEL", "seat", bob.String()).([]any)) <= 6, true) // as earlier clients expect
+	o.run("backup", path)
+	o.Close()
+	expectWinner(dialClient(t, startCluster(t, local.Config{Nodes: 1, Groups: 1, Backup: path}), client.Options{}))
 }

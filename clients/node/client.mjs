@@ -8,7 +8,7 @@ export { Refused, Trimmed, Unavailable };
 
 /**
  * The write is durable, and `result` is its reply. If that is an error, it is in `error`, and nothing changed.
- * `won` says that a write's conditions held. For most writes, and after `cancel`, that means a result other than null or 0.
+ * `won` says that a write's conditions held. For most writes, that means a result other than null or 0.
  * For a counter, use `result`.
  * @typedef {{status: "committed", id: string, won: boolean, result: unknown, error: string | null, position: Position}} Committed
  */
@@ -82,9 +82,10 @@ export class Verdict {
     try {
       const verdict = await this.#proxy.ask(name, ...args);
       if (verdict[0] === "not-applied") return { status: "not-applied", id, won: false, reason: verdict[1] };
-      const [, group, term, index, offset, reply] = verdict;
+      const [, group, term, index, offset, reply, told] = verdict;
       const [result, error] = reply instanceof Error ? [null, reply.message] : [reply, null];
-      return { status: "committed", id, won: error === null && won(args.slice(1), result), result, error, position: { group, term, index, offset } };
+      const held = error === null && (told === undefined ? won(args.slice(1), result) : told === 1);
+      return { status: "committed", id, won: held, result, error, position: { group, term, index, offset } };
     } catch (e) {
       if (e instanceof Unavailable) return { status: "unknown", id, won: null, reason: e.message };
       throw e;

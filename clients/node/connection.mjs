@@ -58,7 +58,7 @@ export class Connections {
         const place = name === "CHANGES" ? this.#block() : await this.#placeOf(keyOf([name, ...args]));
         const reply = await this.#send(place, name, words);
         if (!writes || settles(reply)) return reply;
-        problem = String(reply.at(-1));
+        problem = String(reply[5] ?? reply[1]);
       } catch (e) {
         const error = /** @type {Error} */ (e), replied = error.name === "ReplyError";
         problem = replied ? error.message : `no answer from the proxy: ${error.message}`;
@@ -90,7 +90,8 @@ export class Connections {
     if (this.#connections[place]?.status === "end") delete this.#connections[place];
     const connection = this.#connections[place] ??= this.#connect();
     try {
-      return decode(await connection.callBuffer(name, words));
+      const option = name === "CANCEL" && connection.call("CLIENT", "SETINFO", "WON", "yes"); // the result alone may not tell who won
+      return decode((await Promise.all([option, connection.callBuffer(name, words)]))[1]);
     } catch (e) {
       const broken = /** @type {Error} */ (e).name !== "ReplyError";
       if (broken && this.#connections[place] === connection) {
@@ -131,7 +132,7 @@ function keyOf(words) {
 
 /** @param {unknown[]} verdict */
 function settles(verdict) {
-  const result = verdict.at(-1);
+  const result = verdict[5];
   const lacksReply = result instanceof Error && result.message.startsWith("COMMITTED");
   return verdict[0] !== "unknown" && !lacksReply;
 }

@@ -136,7 +136,8 @@ final class Verdict {
         for (boolean first = true; ; first = false) {
             Object reply;
             try {
-                reply = proxy.send(command);
+                reply = command.get(0).equals("CANCEL") ? proxy.send(List.of("CLIENT", "SETINFO", "WON", "yes")) : "OK"; // the result alone may not tell who won
+                if (reply.equals("OK")) reply = proxy.send(command);
                 if (!(reply instanceof Connection.ErrorReply error)) {
                     if (!wantsVerdict || settles((List<?>) reply)) return reply;
                 } else if (!isError(reply, "NOTREADY", "REFUSED") && (wantsVerdict || !isError(reply, "OOM"))) {
@@ -156,6 +157,7 @@ final class Verdict {
         try {
             var verdict = (List<?>) ask(command);
             if (!verdict.get(0).equals("committed")) return new NotApplied(id, (String) verdict.get(1));
+            if (verdict.size() > 6) return new Committed(id, verdict.get(5), verdict.get(6).equals(1L));
             return new Committed(id, verdict.get(5), won(command.subList(2, command.size()), verdict.get(5)));
         } catch (Unavailable e) {
             return new Unknown(id, e.getMessage());
@@ -212,7 +214,7 @@ final class Verdict {
     }
 
     private static boolean settles(List<?> verdict) {
-        return !verdict.get(0).equals("unknown") && !isError(verdict.get(verdict.size() - 1), "COMMITTED");
+        return !verdict.get(0).equals("unknown") && !isError(verdict.get(Math.min(verdict.size() - 1, 5)), "COMMITTED");
     }
 
     private static boolean isError(Object reply, String... codes) {

@@ -115,7 +115,7 @@ export class Verdict {
 }
 /**
  * The write is durable, and `result` is its reply. If that is an error, it is in `error`, and nothing changed.
- * `won` says that a write's conditions held. For most writes, and after `cancel`, that means a result other than null or 0.
+ * `won` says that a write's conditions held. For most writes, that means a result other than null or 0.
  * For a counter, use `result`.
  */
 export type Committed = {

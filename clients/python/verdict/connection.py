@@ -65,6 +65,9 @@ class Connections:
     def _send(self, command: tuple[Word, ...]) -> Any:
         connection = self._take()
         try:
+            if command[0] == "CANCEL":  # the result alone may not tell who won
+                connection.send_command("CLIENT", "SETINFO", "WON", "yes")
+                connection.read_response()
             connection.send_command(*command)
             reply = connection.read_response()
         except redis.ResponseError as e:
@@ -89,7 +92,7 @@ class Connections:
                 reply = self._send(command)
                 if not writes or _settles(reply):
                     return reply
-                problem = str(reply[-1])
+                problem = str(reply[:6][-1])
             except (redis.ResponseError, redis.AuthenticationError, redis.DataError, UnicodeEncodeError) as e:
                 problem = str(e)
                 if problem.startswith("TRIMMED"):
@@ -116,7 +119,7 @@ class Connections:
         position, result = Position(*verdict[1:5]), verdict[5]
         if isinstance(result, Exception):
             return Committed(id, position, None, str(result), False)
-        return Committed(id, position, result, None, _won(command[2:], result))
+        return Committed(id, position, result, None, verdict[6] == 1 if len(verdict) > 6 else _won(command[2:], result))
 
 
 def _won(write: tuple[Word, ...], result: Any) -> bool:
@@ -139,5 +142,5 @@ def _won(write: tuple[Word, ...], result: Any) -> bool:
 
 
 def _settles(verdict: list[Any]) -> bool:
-    lacks_reply = isinstance(verdict[-1], Exception) and str(verdict[-1]).startswith("COMMITTED")
+    lacks_reply = verdict[0] == "committed" and isinstance(verdict[5], Exception) and str(verdict[5]).startswith("COMMITTED")
     return verdict[0] != "unknown" and not lacks_reply

@@ -39,6 +39,7 @@ func (e *Evaluator) multi(w command.Write) value.Value {
 		if beyond && v.Failed() && t.rules.Level >= cluster.AbortLevel {
 			return value.ErrorOf("ERR the transaction changed nothing, because one of its commands is beyond what Verdict can do: " + v.Message())
 		}
+		v.Misleads = false // a proxy of an earlier release reads the elements
 		e.reply = v.Append(e.reply)
 		if t.exceeded() {
 			t.dropOverwritten(dropped)

@@ -99,10 +99,11 @@ func incrEx(t *Tx, args [][]byte) value.Value {
 	}
 	if bound == o.Lower || sum.Cmp(o.Upper) > 0 {
 		if !o.Saturate {
-			return value.ArrayOf(t.numberReply(old, o.Float), t.numberReply(new(big.Float), o.Float))
+			return t.judged(value.ArrayOf(t.numberReply(old, o.Float), t.numberReply(new(big.Float), o.Float)), false)
 		}
 		sum = bound
 	}
+	changed := sum.Cmp(old) != 0
 	added := t.numberReply(old.Sub(sum, old), o.Float)
 	if added.Failed() {
 		return added
@@ -112,7 +113,7 @@ func incrEx(t *Tx, args [][]byte) value.Value {
 		k.Deadline = t.deadlineOf(o.Lifetime, k.Deadline)
 	}
 	t.Put(args[1], k)
-	return value.ArrayOf(t.numberReply(sum, o.Float), added)
+	return t.judged(value.ArrayOf(t.numberReply(sum, o.Float), added), changed)
 }
 
 func (t *Tx) numberReply(f *big.Float, float bool) value.Value {

@@ -2,6 +2,7 @@ package eval
 
 import (
 	"github.com/tallyhoe/verdict/internal/core/kv"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/effect"
 	"github.com/tallyhoe/verdict/internal/model/syntax"
@@ -68,11 +69,17 @@ func getSet(t *Tx, args [][]byte) value.Value {
 	return t.setAll(syntax.Set{Pairs: args[1:], Get: true}, value.Value{}, value.Value{})
 }
 
+// judged returns a reply that tells whether the write has won, also to one who has only its ID.
+func (t *Tx) judged(reply value.Value, won bool) value.Value {
+	reply.Misleads = t.rules.Level >= cluster.WonLevel && !reply.Failed() && reply.Won() != won
+	return reply
+}
+
 // setAll carries out s. Unless that asks for the old value, the reply is won or lost.
 func (t *Tx) setAll(s syntax.Set, won, lost value.Value) value.Value {
 	if s.Get {
-		won = valueOf(t.Get(s.Pairs[0]))
-		lost = won
+		old := valueOf(t.Get(s.Pairs[0]))
+		won, lost = t.judged(old, true), t.judged(old, false)
 	}
 	for i := 0; i < len(s.Pairs) && s.Condition != 0; i += 2 {
 		holds, failure := t.test(command.Step{Op: s.Condition, Key: s.Pairs[i], Value: s.Operand})

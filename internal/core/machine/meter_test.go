@@ -295,7 +295,8 @@ func TestEntriesOfLevel9OnLargeValuesDoWhatTheyDid(t *testing.T) {
 		}
 		s.stamp.Full = l.IntN(4) == 0
 		reply := s.whole(command.NewMulti(nil, nil, queue))
-		fmt.Fprintln(digest, reply.Head, xxh3.Hash(reply.Body), string(describe(s.Machine, Result{})))
+		head := fmt.Sprintf("{%d %t %d}", reply.Kind, reply.ZeroWon || reply.Misleads, reply.N) // as that release prints it
+		fmt.Fprintln(digest, head, xxh3.Hash(reply.Body), string(describe(s.Machine, Result{})))
 	}
 	if got := fmt.Sprintf("%x", digest.Sum64()); got != "f4e1ac470d07e874" {
 		t.Errorf("the digest is %s", got)

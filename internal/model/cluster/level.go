@@ -43,6 +43,8 @@ const (
 
 	BriefFilterLevel Level = 10 // a threshold of brief IDs has a filter, so that a release by script can pass it
 
+	WonLevel Level = 10 // an outcome says whether its write has won, even if the reply suggests otherwise
+
 	DueLevel Level = 10 // a forward says which of its stream's proposals are soon due
 
 	CursorNewsLevel Level = 10 // a replica tells the others how far back the readers of its feed are

@@ -153,11 +153,17 @@ func (t Transcript) CutItems() (Items, Transcript) {
 	return items, rest
 }
 
+// misleadsFlag is [value.Head.Misleads]. It lies above the result's code, where a proxy of an earlier release does not look.
+const misleadsFlag = 1 << 8
+
 // WithOutcome appends the answer to a write.
 func (t Transcript) WithOutcome(o outcome.Outcome) Transcript {
-	at := o.Position
+	at, flag := o.Position, uint64(0)
+	if o.Result.Misleads {
+		o.Result.Misleads, flag = false, misleadsFlag
+	}
 	for _, field := range [...]uint64{
-		uint64(o.Status), uint64(o.Reason), uint64(at.Group), at.Term, at.Index, uint64(at.Offset), uint64(o.Result.Code()), uint64(o.Result.N),
+		uint64(o.Status), uint64(o.Reason), uint64(at.Group), at.Term, at.Index, uint64(at.Offset), flag | uint64(o.Result.Code()), uint64(o.Result.N),
 	} {
 		t = binary.AppendUvarint(t, field)
 	}
@@ -175,8 +181,10 @@ func (t Transcript) CutOutcome() (outcome.Outcome, Transcript) {
 		Status:   outcome.Status(next()),
 		Reason:   outcome.Reason(next()),
 		Position: outcome.Position{Group: cluster.GroupID(next()), Term: next(), Index: next(), Offset: uint16(next())},
-		Result:   value.HeadOf(uint8(next()), int64(next())),
 	}
+	code := next()
+	o.Result = value.HeadOf(uint8(code), int64(next()))
+	o.Result.Misleads = code&misleadsFlag != 0
 	return o, t
 }
 

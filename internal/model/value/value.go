@@ -8,6 +8,7 @@ package value
 import (
 	"encoding/binary"
 	"iter"
+	"slices"
 )
 
 // A Value is a reply.
@@ -22,6 +23,9 @@ type Head struct {
 
 	// ZeroWon goes with the Integer 0, and says that it is a sum or a length, and not the 0 of a write that lost.
 	ZeroWon bool
+
+	// Misleads goes with a Nil that has won, or with Bytes or an Array that have lost, as from SET with GET.
+	Misleads bool
 
 	// N is an Integer's number, the size of the body if there is one, or what an OutOfMemory was short of.
 	N int64
@@ -53,6 +57,11 @@ const (
 
 	kinds
 )
+
+// misleading are the kinds that can have [Head.Misleads]. Their codes then count down from lastCode.
+var misleading = [...]Kind{Nil, Bytes, Array}
+
+const lastCode = 31
 
 // Of returns the Value of a kind that says all.
 func Of(k Kind) Value { return Value{Head: Head{Kind: k}} }
@@ -95,17 +104,20 @@ func (h Head) BodySize() int64 {
 func (h Head) Won() bool {
 	switch h.Kind {
 	case 0, Nil, NilArray:
-		return false
+		return h.Misleads
 	case Integer:
 		return h.N != 0 || h.ZeroWon
 	}
-	return !h.Failed()
+	return !h.Failed() && !h.Misleads
 }
 
 // Code returns all of h but N, in five bits.
 func (h Head) Code() uint8 {
 	if h.ZeroWon {
 		return uint8(zeroWonCode)
+	}
+	if h.Misleads {
+		return uint8(lastCode - slices.Index(misleading[:], h.Kind))
 	}
 	return uint8(h.Kind)
 }
@@ -115,11 +127,12 @@ func HeadOf(code uint8, n int64) Head {
 	switch k := Kind(code); {
 	case k == zeroWonCode:
 		return Sum(0).Head
-	case k >= kinds:
-		return Head{}
-	default:
+	case k < kinds:
 		return Head{Kind: k, N: n}
+	case int(lastCode-code) < len(misleading):
+		return Head{Kind: misleading[lastCode-code], Misleads: true, N: n}
 	}
+	return Head{}
 }
 
 // Overhead is the most that an encoded Value takes besides its body.

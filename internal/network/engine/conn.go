@@ -182,13 +182,14 @@ func (c *conn) run() {
 	began := client.Now()
 	ctx, cancel := context.WithTimeout(client.ctx, client.giveUpAfter())
 	minusZero := []string{"CLIENT", "SETINFO", "MINUS-ZERO", "yes"} // an earlier release ignores it
+	won := []string{"CLIENT", "SETINFO", "WON", "yes"}
 	credit := []string{"CLIENT", "SETINFO", "CREDIT", "yes"}
 	// The map may have changed while the client had no connection to hear of it.
 	known := client.directory.Load()
 	mapVersion := []string{"CLIENT", "SETINFO", "MAP-VERSION", strconv.FormatUint(known.version, 10)}
 	// Another cluster that has taken over the address would answer, and wrongly.
 	var life context.Context
-	c.socket, life, c.openErr = client.openFor(ctx, c.node, minusZero, mapVersion, credit, []string{"CLIENT", "TAGGED", known.cluster})
+	c.socket, life, c.openErr = client.openFor(ctx, c.node, minusZero, won, mapVersion, credit, []string{"CLIENT", "TAGGED", known.cluster})
 	cancel()
 	c.node.openErr.Store(new(c.openErr))
 	c.node.opening.Add(-1)

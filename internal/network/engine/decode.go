@@ -31,7 +31,7 @@ func decodeAnswer(r *resp.Reply) (a answer, err error) {
 		return errorAnswer(ServerError(head.Text)), nil
 	}
 	switch status := r.Next().Text; {
-	case head.N == 6 && string(status) == "committed":
+	case (head.N == 6 || head.N == 7) && string(status) == "committed":
 		a.Status = outcome.Committed
 		a.Position = outcome.Position{
 			Group:  cluster.GroupID(r.Next().N),
@@ -42,6 +42,10 @@ func decodeAnswer(r *resp.Reply) (a answer, err error) {
 		reply := decodeValue(r, 0)
 		a.Result, a.text = reply.Head, reply.Body
 		a.err = a.sortError(reply)
+		a.Result.Misleads = head.N == 7 // the field is there only if it contradicts the result
+		if head.N == 7 {
+			r.Next()
+		}
 	case head.N == 3 && string(status) == "not-applied":
 		a.Status, a.Reason = outcome.NotApplied, decodeReason(r.Next().Text)
 		a.retryAfter = time.Duration(r.Next().N) * time.Millisecond

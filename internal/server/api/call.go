@@ -21,6 +21,7 @@ type call struct {
 	state      callState
 	incomplete bool         // it has yet to fetch a response
 	minusZero  bool         // its connection was tagged and had asked for that, when the command came
+	tellsWon   bool         // its connection had asked for that by then
 	version    resp.Version // the connection's, when the command came
 	tag        int64        // its number on a tagged connection, or 0
 	slot       int          // on which it must keep its turn, or noSlot

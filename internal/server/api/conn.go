@@ -60,7 +60,7 @@ func newConn(s *Server, sock net.Conn) *conn {
 
 // admit makes k the connection's next call.
 func (c *conn) admit(k *call) {
-	k.version, k.minusZero = c.version, c.tagged && c.minusZero
+	k.version, k.minusZero, k.tellsWon = c.version, c.tagged && c.minusZero, c.tellsWon
 	k.command = c.client.command
 	c.add(k)
 }

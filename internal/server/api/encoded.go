@@ -152,9 +152,11 @@ func hasSoundReplies(w command.Write) bool {
 }
 
 // appendEncodedResult appends the head of r's reply, and then what r has of its body or transcript.
-func appendEncodedResult(dst []byte, r *request.Request) []byte {
+func appendEncodedResult(dst []byte, r *request.Request, tellsWon bool) []byte {
 	var small [32]byte
-	return resp.AppendBulk(dst, r.Reply().Append(small[:0]))
+	reply := r.Reply()
+	reply.Misleads = reply.Misleads && tellsWon // a proxy of an earlier release lacks those codes
+	return resp.AppendBulk(dst, reply.Append(small[:0]))
 }
 
 // ENCODED DATE group, whose reply is the date that this node would give a write. It
