@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"github.com/tallyhoe/verdict/internal/lab/local"
-	"github.com/tallyhoe/verdict/internal/lab/mark"
 )
 
 // A tornCart has a seat, units and a further seat, in three tags.
@@ -120,7 +119,7 @@ func writeTornCarts(c *conn, wanted func(tornCart) bool) (carts []tornCart) {
 }
 
 // expectWholeCarts does what the gateways do: it finishes the open carts, and repeats each call.
-func expectWholeCarts(t mark.Test, c *conn, carts []tornCart) {
+func expectWholeCarts(t *testing.T, c *conn, carts []tornCart) {
 	var open, again, reads [][]any
 	for _, row := range c.served("SCANV", 0, "MATCH", "{carts:3}:open:*").([]any)[2].([]any) {
 		open = append(open, []any{"{carts:3}", "resume", strings.TrimPrefix(row.([]any)[0].(string), "{carts:3}:open:")})
@@ -189,14 +188,25 @@ func TestALossyRecoveryEndsTheLocksOfTornCarts(t *testing.T) {
 	expectWholeCarts(t, dial(t, o.Node("n1").Addr), carts)
 }
 
-func TestARepairMakesHalfSoldCartsWhole(t *testing.T) {
+// expectTorn repeats each cart's call.
+func expectTorn(c *conn, carts ...tornCart) {
+	var again [][]any
+	for _, cart := range carts {
+		again = append(again, cart.opening())
+	}
+	for name, result := range endCarts(c, again) {
+		if !isError(result, "TORN") {
+			c.t.Errorf("the torn cart %s is called %v", name, result)
+		}
+	}
+}
+
+// After a lossy recovery, the gateways may call before the repair has run.
+func TestARepeatedCallHasNoResultForATornCart(t *testing.T) {
 	t.Parallel()
-	open := mark.OpenBug(t, "guards-7", "want 3 parts sold")
-	o := operate(t, local.Config{Nodes: 1, Groups: 4})
-	c := dial(t, o.Node("n1").Addr)
-	carts := writeTornCarts(c, tornCart.isHalfSold)
-	_, _ = o.Run(bounded(t), "repair-carts") // it fails for as long as it only names them
-	expectWholeCarts(open, c, carts)
+	c := dial(t, operate(t, local.Config{Nodes: 1, Groups: 4}).Node("n1").Addr)
+	carts := writeTornCarts(c, func(c tornCart) bool { return c.wasSold() && slices.Contains(c.kept[1:], 0) })
+	expectTorn(c, carts...)
 }
 
 func TestARepairNamesEachHalfSoldCartUntilItIsSettled(t *testing.T) {
@@ -210,7 +220,7 @@ func TestARepairNamesEachHalfSoldCartUntilItIsSettled(t *testing.T) {
 	for _, cart := range carts { // as docs/lost-majority.md says
 		names = append(names, cart.name)
 		first, pool, last := cart.keys()
-		tags, parts := cart.parts()
+		tags, _ := cart.parts()
 		seats, deletions = append(seats, []any{"GET", first}, []any{"GET", last}), append(deletions, []any{"DEL", first, tags[0] + "/cart:" + cart.name})
 		for _, seat := range []string{first, last} {
 			settle = append(settle, []any{"SET", seat, "sold:" + cart.name, "NX"}, []any{"SET", seat, "sold:" + cart.name, "IFEQ", cart.name})
@@ -224,9 +234,6 @@ func TestARepairNamesEachHalfSoldCartUntilItIsSettled(t *testing.T) {
 		for _, tag := range tags {
 			settle = append(settle, []any{"SET", tag + "/cart:" + cart.name, "sold"})
 		}
-		for _, tag := range append(tags, "{carts:3}") {
-			settle = append(settle, []any{"SET", "verdict/cart:" + cart.name + ":" + tag, "{carts:3} " + parts, "EX", 604800})
-		}
 	}
 	for range 2 {
 		out, err := o.Run(bounded(t), "repair-carts")
@@ -239,6 +246,7 @@ func TestARepairNamesEachHalfSoldCartUntilItIsSettled(t *testing.T) {
 	if got := fmt.Sprint(servedTogether(c, seats)); strings.Contains(got, "lock:") {
 		t.Errorf("the repair left locks: %s", got)
 	}
+	expectTorn(c, carts...)
 	servedTogether(c, settle)
 	servedTogether(c, claims)
 	same(t, string(o.run("repair-carts", "--json")), "{}\n")
@@ -257,19 +265,24 @@ func TestARepairNamesARefundedCartThatIsOpenAgain(t *testing.T) {
 	if out, err := o.Run(bounded(t), "repair-carts"); err == nil || !strings.Contains(string(out), "Cart "+cart.name+" MAY BE HALF SOLD") {
 		t.Errorf("the repair says %s (%v)", out, err)
 	}
+	endCarts(c, [][]any{{"{carts:3}", "resume", cart.name}})
+	expectTorn(c, cart)
+	same(t, c.served("EXISTS", "{carts:3}:open:"+cart.name), 0)
 	same(t, c.served("GET", last), "lock:"+cart.name)
 }
 
 func TestARepairBringsBackASoldCartsRecord(t *testing.T) {
 	t.Parallel()
-	open := mark.OpenBug(t, "repair-4", "has no record")
 	o := operate(t, local.Config{Nodes: 1, Groups: 4})
 	c := dial(t, o.Node("n1").Addr)
 	cart := writeTornCarts(c, func(c tornCart) bool { return c.kept == [4]int{0, 3, 3, 3} })[0]
 	o.run("repair-carts")
-	if c.served("GET", "{carts:3}:order:"+cart.name) == nil {
-		open.Errorf("cart %s has no record", cart.name)
-	}
+	record := "{carts:3}:order:" + cart.name
+	_, parts := cart.parts()
+	same(t, c.served("GET", record), "sold "+parts)
+	c.served("DEL", record)
+	o.run("repair-carts")
+	same(t, c.served("EXISTS", record), 0)
 }
 
 func TestARepairChangesNothingThatIsSettled(t *testing.T) {

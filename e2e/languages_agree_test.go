@@ -73,14 +73,18 @@ func (s conformance) deletedShow(t *testing.T) {
 			for i := range 16 {
 				s.witness.Del(bounded(t), fmt.Sprintf("{carts:%d}:order:%s", i, name))
 			}
+			note := "verdict/cart:" + name + ":{" + name + ":" + show + "}"
 			for page, err := range s.witness.List(bounded(t), client.Tag(name+":"+show)) {
 				must(t, err)
 				for _, key := range page.Changes {
-					same(t, s.witness.Del(bounded(t), key.Key).Won(), true)
+					same(t, key.Key == note || s.witness.Del(bounded(t), key.Key).Won(), true)
 				}
 			}
 			again := "cart @ {@:" + show + "}:1 {@:floor}=2 -> sold\npool {@:floor} -> 2 2 0\n"
 			expectStory(t, name, d, again+again)
+			// Without its note, the part may as well have been lost.
+			same(t, s.witness.Del(bounded(t), note).Won(), true)
+			expectStory(t, name, d, strings.ReplaceAll(again, "sold", "pending"))
 		}
 	}
 }

@@ -85,8 +85,8 @@ if step == 'open' or step == 'resume' then
     call('DEL', open)
     return 'pending'
   end
-  if record:sub(1, 4) ~= 'open' then return record:sub(1, 4) end
-  return {cjson.decode(record:sub(6))[1][1], 'lock', cart, key, record:sub(6), '1'}
+  local result = record:sub(1, 4) -- which is believed only if each part bears it out
+  return {cjson.decode(record:sub(6))[1][1], result == 'open' and 'lock' or 'is-' .. result, cart, key, record:sub(6), '1'}
 elseif step == 'close' then
   if call('DEL', open) == 1 and call('EXISTS', order) == 1 then call('SETRANGE', order, 0, ARGV[3]) end
   return ARGV[3]
@@ -96,7 +96,12 @@ end
 -- One that is sold proves that the cart is, even if another part's keys have since been deleted.
 local list, parts, at, mark = ARGV[3], cjson.decode(ARGV[4]), tonumber(ARGV[5]), key .. '/cart:' .. cart
 local items, state = parts[at][2], call('GET', mark)
-if step == 'lock' and not state then
+local torn = step == 'is-void' and state == 'sold' or step:sub(1, 3) == 'is-' and state == 'lock'
+if torn or step:sub(-4) == 'sold' and state ~= 'sold' and state ~= 'lock' and call('EXISTS', note) == 0 then
+  return redis.error_reply('TORN a part of the cart was lost or deleted; see verdict repair-carts')
+elseif step:sub(1, 3) == 'is-' and at == #parts then
+  return step:sub(4)
+elseif step == 'lock' and not state then
   state = lock(items)
   call('SET', mark, state)
   if state == 'lock' then leaveNote(list, ARGV[4]) end
@@ -110,7 +115,7 @@ elseif step == 'void' and (state == 'lock' or not state) then
 end
 -- The lock may be days old, or an older gateway's, and a sold part without a note would look lost once it is deleted.
 if step == 'sold' and (state == 'lock' or state == 'sold') then leaveNote(list, ARGV[4]) end
-if step ~= 'sold' and state == 'sold' or step == 'lock' and state == 'void' then
+if step:sub(-4) ~= 'sold' and state == 'sold' or step == 'lock' and state == 'void' then
   step, at = state, 0
 elseif step == 'lock' and at == #parts then
   step, at = 'sold', 0

@@ -22,7 +22,7 @@ func init() {
 		Use:   "backup FILE",
 		Short: "Copy a serving cluster to a file",
 		Long: `Copy every key and every remembered outcome to a new file, while the cluster serves.
-Each group is copied as it was at one instant, with every write that was acknowledged
+All groups are copied as they were at one instant, with every write that was acknowledged
 before the backup began. The command must be able to reach every node's client port.
 With - for FILE it writes to standard output, or verifies standard input.
 
@@ -69,10 +69,12 @@ are changed or deleted. After any failure, run it again.`,
 			s.Header, err = backup.TakeStream(ctx, ask, counted, progress)
 			s.Bytes, out = counted.bytes, cmd.ErrOrStderr()
 		default:
-			err = backup.Take(ctx, ask, path, progress)
+			s.Header, err = backup.Take(ctx, ask, path, progress)
 		}
+		apart := s.Apart
 		if err == nil && path != "-" && !*verify {
 			s, err = summaryOf(path)
+			s.Apart = apart
 		}
 		if err != nil {
 			return err
@@ -86,6 +88,9 @@ are changed or deleted. After any failure, run it again.`,
 		fmt.Fprintf(out, "%s is whole: %d groups of cluster %s, %s, with %s\n",
 			path, s.Groups, s.Cluster, humanize.IBytes(uint64(s.Bytes)), contentsOf(s.Header))
 		printLosses(out, s.Header)
+		if s.Apart != "" {
+			fmt.Fprintf(out, "ITS GROUPS ARE FROM DIFFERENT INSTANTS, which can tear carts, so take another if you can (%s).\n", s.Apart)
+		}
 		return nil
 	}
 	root.AddCommand(cmd)

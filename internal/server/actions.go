@@ -4,7 +4,7 @@ package server
 // a group's data out. A new verb does, until it is listed here.
 func isAction(verb string, arg []byte) bool {
 	switch verb {
-	case "status", "top", "pending", "can-stop", "progress", "upgrade-status":
+	case "status", "top", "pending", "can-stop", "progress", "upgrade-status", "backup-keep":
 		return false
 	case "restore-load": // the pieces between restore-plan and restore-found
 		return false

@@ -28,6 +28,8 @@ type BackupRequest struct {
 
 	Node string `json:"node,omitempty"` // whose copy is wanted, if not that of the node that is asked
 
+	At message.EntryID `json:"at,omitzero"` // the group's entry in a cut; without one, the copy is of the present
+
 	// A salvage gives one of these.
 	Sealed bool                `json:"sealed,omitempty"`
 	Lost   placement.LostGroup `json:"lost,omitzero"`
@@ -81,6 +83,7 @@ type backupSource struct {
 	store    *store.Store
 	frozen   *frozenGroups
 	exporter exporter
+	cutWatch cutWatch
 }
 
 func (b *backupSource) backup(ctx context.Context, req BackupRequest) (p Piece, err error) {
@@ -130,6 +133,8 @@ func (x *exporter) prepare() {
 
 func (b *backupSource) export(ctx context.Context, req BackupRequest) (*node.Export, error) {
 	switch lost := req.Lost.Index != 0; {
+	case req.At.Index != 0:
+		return b.node.ExportCut(ctx, req.Group, req.At)
 	case !lost && !req.Sealed:
 		return b.node.Export(ctx, req.Group)
 	case !lost && b.frozen.salvageBegun():

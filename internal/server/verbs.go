@@ -39,6 +39,9 @@ func (s *server) adminVerbs() verbs {
 		"backed-up": memberVerb(s, s.placement.noteBackup),
 		"salvage":   memberVerb(s, s.recoverer.salvage),
 
+		"backup-cut":  memberVerb(s, s.backups.findCut),
+		"backup-keep": memberVerb(s, s.backups.keepCut),
+
 		"upgrade-status":   memberVerb(s, s.inspector.upgradeStatus),
 		"upgrade-finalize": memberVerb(s, s.editor.finalizeUpgrade),
 
@@ -73,6 +76,10 @@ func (s *server) peerVerbs() verbs {
 		"whereabouts":  memberVerb(s, s.whereabouts),
 		"backup":       memberVerb(s, s.backups.backup),
 		"restore-load": verb(s.loadPiece),
+
+		"cut-pause":  memberVerb(s, s.backups.pause),
+		"cut-resume": memberVerb(s, s.backups.resume),
+		"cut-keep":   memberVerb(s, s.backups.keepOwnCuts),
 
 		recovery.VerbRetire:    recoveryVerb(s, (*recovery.Participant).Retire),
 		recovery.VerbBootstrap: recoveryVerb(s, (*recovery.Participant).Bootstrap),

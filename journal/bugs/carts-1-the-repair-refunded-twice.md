@@ -10,6 +10,6 @@
 
 **Not chosen (argued).** A refund step in `cart.lua` would not help programs that refund with `release` and `refund`. Inferring refunds from the surviving seats fails for pools, which do not record their buyers, and for a refund of only the lost part.
 
-**Cost.** guards-7 is open again: after a backup in mid-sale, the operator settles the half-sold carts by hand. If a refund was lost and no surviving seat shows it, the cart's lock is sold, as if the loss had begun just after the sale.
+**Cost.** guards-7 was open again, until backups had all groups at one instant. After another loss, the operator settles the half-sold carts by hand. If a refund was lost and no surviving seat shows it, the cart's lock is sold, as if the loss had begun just after the sale.
 
 **Test.** TestARepairChangesNothingThatIsSettled. It and the tests of guards-7 replace TestARestoreLeavesEachCartWholeOrAbsent and TestALossyRecoveryLeavesEachCartWholeOrAbsent.

@@ -1,35 +1,56 @@
 # guards-7. A backup that was taken in mid-sale restored half carts
 
-**Expected to fail:** TestARepairMakesHalfSoldCartsWhole.
-
-Mended for stranded locks. Open for a sold cart that has lost a part, which is only named.
-
 **Who found it.** A model that tested the operator's guards.
 
 **How it showed.** Of 445 to 617 carts, 34 to 52 had one seat of two sold after the restore and `finish_carts`. Repeated calls said `sold` with a seat unsold, or `void` with one sold, and 4 to 8 seats stayed locked for good.
 
-**Cause.** A backup copies each group at another instant, and a salvage or a lossy recovery takes back only some groups. [The cart's argument](../140-the-cart.md) needs every mark to last.
+**Cause.** A backup copied each group at another instant, and a salvage or a lossy recovery takes back only some groups. [The cart's argument](../140-the-cart.md) needs every mark to last.
 A closed record was believed without a look at its parts, and nobody could find a lock whose record was lost.
 
-**Fix.** `restore` and `recover --accept-data-loss` end with a repair, which `verdict repair-carts` also runs. [Its rules](../../internal/server/carts/carts.go) end each lock as the cart was decided, and give an undecided cart its record back.
-It uses plain writes, so it can run in the 61 s in which the lost groups refuse the gateways' IDs.
+## The fix
 
-- Each lock and each record now has a *note* beside it, with the cart's contents, so any part leads to the others.
-- A sold cart that lacks a part is named, and the command fails.
+**A backup has all groups at one instant,** from level 10 on. To a cart, its restore is then like a crash of all gateways, which `finish_carts` mends. The same goes for any protocol of a user's.
+
+One node [asks every leader](../../internal/server/backup_cut.go) where its log ends, and asks again once all have answered. If no log has grown, all ended there between the two rounds.
+Each group then commits a further entry, and if that is in the same term, the leader was the true one. Otherwise the node tries again. No clock is part of this argument.
+Leaders propose nothing between the rounds, for a quarter of an election timeout at most, but only so that an attempt can succeed. The pause waits for no disk.
+
+Each replica opens a snapshot as it applies that entry. The leader always can. A follower hears of the entry in the second round, and might be past it. So the copy can still start over at another voter.
+
+**A repeated call checks every part,** also of a closed cart. If a part of a sold cart has neither a mark nor a note, the step fails with `TORN`, and the call gives `pending`.
+This is in the cart's script, so it holds before any repair has run, and for carts of older gateways.
+
+**`restore` and `recover --accept-data-loss` end with a repair,** which `verdict repair-carts` also runs. [Its rules](../../internal/server/carts/carts.go) end each lock as the cart was decided, and write a lost record again.
+Each lock and each record has a *note* beside it, with the cart's contents, so any part leads to the others. A sold cart that lacks a part is named, and the command fails.
 
 | Option | Why not |
 |---|---|
 | Sell the lost parts again, and void the cart if another buyer has one | This was built, and [taken out](carts-1-the-repair-refunded-twice.md): it oversold, voided paid carts and brought back deleted sales. |
-| Copy all groups at one instant (argued) | It pauses the sale, and does nothing for a salvage or a recovery. |
+| Only name the half-sold carts | That was the second version. After each backup in mid-sale, it left dozens of carts to be settled by hand. One instant had been rejected, by the guess that it would stop the sale. |
+| Take back each torn cart, since it was not yet confirmed when the backup began (argued) | It is exact for seats, which show their owner, but not for units. If the cart was refunded before its pool was copied, the units go back twice, and nothing in the pool shows that. After a lossy recovery it would also undo acknowledged writes in groups that lost nothing. |
+| Hold writes until every replica has its snapshot (argued) | The pause would last as long as the slowest disk. |
+| Fail a backup that cannot have one instant (argued) | Then a cluster in trouble has no backup at all. The command says so instead, and the repair names the carts. |
+| Have the repair flag torn carts for the script (argued) | In a lossy recovery, gateways can call before the repair has come that far. |
 | Repair in `finish_carts` (argued) | Four languages would each have to notice a loss and scan all keys, and could start only when buyers can take the seats too. |
-| Take a lost seat from its holder (argued) | A hold would end early, and a pool would be oversold. |
-| Void every torn cart (argued) | It frees seats that were paid for, though most can be saved. |
-| Take every absent mark for a lost one | This was the first version, with the contents under the tag's prefix. By reading, each restore would have brought back the sales of deleted shows. So notes lie outside that prefix, and expire by themselves: a key whose note is still there was deleted. |
+| Take every absent mark for a lost one, in the repair | This was the first version. By reading, each restore would have brought back the sales of deleted shows. So notes lie outside a tag's prefix, and expire by themselves: a key whose note is still there was deleted. |
 
-**Cost.** For a week, a cart has one more key for each tag and one for its record, each with its contents. A restore waits until the groups serve, and reads all keys once.
+## Costs
 
-**What it cannot mend.** Without notes, a lost key looks like a deleted one. So a cart is noticed only if it was caught open or locked, when an older gateway confirmed it, or when the loss reaches back over six days.
-If its record is lost too, the command can only name it. A gateway that repeats a call before the cart is settled may be told `sold` while a part is still missing.
+- A backup pauses all writes once for each attempt.
+- Until a group is copied, its replicas keep the old values of the keys that change. A node gives that up at an eighth of its memory, followers first, or after 30 s without word of the backup.
+- A repeated call takes a write for each part, and needs their groups. It gives `pending` for a sold cart of which a part was deleted, once that has no note.
+- For a week, a cart has one more key for each tag and one for its record. A restore waits until the groups serve, and reads all keys once.
 
-**Tests.** There is a cart for each of the 192 ways to cut the histories of a record and three parts, one a pool.
-TestARestoreEndsTheLocksOfTornCarts and TestALossyRecoveryEndsTheLocksOfTornCarts have those that can be mended. TestARepairNamesEachHalfSoldCartUntilItIsSettled and the marked test have the rest.
+## What nothing can mend
+
+A lossy recovery or a salvage loses acknowledged writes in some groups, with the operator's consent. A cart that has thereby lost a part was either paid or since refunded, and the cluster's keys can be the same in both cases ([carts-1](carts-1-the-repair-refunded-twice.md)).
+Only the record of orders tells, so the cart is named, and has no result until it is settled. The same goes for a backup of different instants.
+The repair notices a cart without notes only if it is open or locked. A repeated call notices it too.
+
+## Tests
+
+TestABackupInMidSaleTearsNoCart, with seats and pools, and TestABackupHasNothingFromAfterItsCut fail without the cut. TestABackupThatHasLostItsCutSaysSo, TestAPauseEndsByItself and TestACutIsDroppedOnceItKeepsTooMuch have its limits.
+
+For other losses, there is a cart for each of the 192 ways to cut the histories of a record and three parts, one a pool.
+TestARestoreEndsTheLocksOfTornCarts and TestALossyRecoveryEndsTheLocksOfTornCarts have those that can be mended. TestARepairNamesEachHalfSoldCartUntilItIsSettled and TestARepeatedCallHasNoResultForATornCart have the rest.
+TestARepairMakesHalfSoldCartsWhole, which was expected to fail, is gone: it demanded the repair that carts-1 showed to be unsafe.

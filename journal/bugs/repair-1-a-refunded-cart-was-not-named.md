@@ -6,7 +6,8 @@
 
 **Fix.** That state counts as torn. Its locks are sold, as a gateway would, unless a seat was refunded. Then the cart is named, and the command fails.
 
-**What remains** is [guards-7](guards-7-a-restore-left-half-carts.md): the operator must settle a named cart, and do so before `finish_carts` runs, which would still sell the lock.
+That still let `finish_carts` sell the lock, unless the operator came first. So the repair also closes the record, and a repeated call [then fails at the lock](guards-7-a-restore-left-half-carts.md).
+A gateway that comes before the repair sells the lock. The cart is then as if just the refund of that part had been lost.
 
 **Cost.** A repair during a sale can list as sold a cart that its gateway was about to finish.
 

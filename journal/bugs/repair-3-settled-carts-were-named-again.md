@@ -4,6 +4,6 @@
 
 **Cause.** The guide had the operator write a part's mark without its note. Only the note tells a deleted part from a lost one.
 
-**Fix.** The guide has the notes written too. The repair itself still writes none, so by reading, a lock that an old gateway took can give the same false alarm once the repair has sold it.
+**Fix.** At first the guide had the notes written too. Now the repair writes the note of each sold part that lacks one, to expire with the cart's others. That also covers a lock that an old gateway took.
 
 **Test:** `TestARepairNamesEachHalfSoldCartUntilItIsSettled` follows the guide, and then deletes a show.

@@ -44,6 +44,7 @@ const (
 	BriefFilterLevel Level = 10 // a threshold of brief IDs has a filter, so that a release by script can pass it
 
 	WonLevel Level = 10 // an outcome says whether its write has won, even if the reply suggests otherwise
+	CutLevel Level = 10 // leaders pause, so that a backup has all groups at one instant
 
 	DueLevel Level = 10 // a forward says which of its stream's proposals are soon due
 

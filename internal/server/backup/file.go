@@ -31,6 +31,9 @@ type Header struct {
 	Settings cluster.Settings `json:"settings,omitzero"`
 	server.Layout
 
+	// Apart says why a backup that has just been taken has its groups at different instants, if it does. It is not in the file.
+	Apart string `json:"apart,omitempty"`
+
 	// Only a salvage sets these.
 	Lost []placement.LostGroup `json:"lost,omitempty"`
 	Ends []string              `json:"ends,omitempty"` // the clusters that one restored from it succeeds: Cluster, and those that Cluster did

@@ -46,7 +46,8 @@ func take(t *testing.T, ask Ask) (path string, err error) {
 		}
 		return ask(ctx, addr, verb, arg, reply)
 	}
-	return path, Take(t.Context(), forwarding, path, func(int, int) {})
+	_, err = Take(t.Context(), forwarding, path, func(int, int) {})
+	return path, err
 }
 
 func TestGroupStartsOverAtAnotherVoter(t *testing.T) {
@@ -162,7 +163,7 @@ func TestABackupFollowsAGroupThatHasMoved(t *testing.T) {
 
 func TestABackupReplacesNoFileThatAppearsMeanwhile(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "backup")
-	err := Take(t.Context(), twoGroups("n1"), path, func(int, int) { os.WriteFile(path, []byte("another"), 0o600) })
+	_, err := Take(t.Context(), twoGroups("n1"), path, func(int, int) { os.WriteFile(path, []byte("another"), 0o600) })
 	if text, _ := os.ReadFile(path); err == nil || string(text) != "another" {
 		t.Errorf("it ended with %v, and the file has %q", err, text)
 	}

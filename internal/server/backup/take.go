@@ -17,6 +17,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyhoe/verdict/internal/core/disk"
+	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/node"
 	"github.com/tallyhoe/verdict/internal/server"
 	"github.com/tallyhoe/verdict/internal/storage/snapshot"
 	"github.com/tallyhoe/verdict/internal/sys/wholefile"
@@ -44,11 +47,12 @@ type Progress func(done, groups int)
 const copiesAtOnce = 4
 
 // Take backs a cluster up to a new file.
-func Take(ctx context.Context, ask Ask, path string, progress Progress) error {
-	return create(path, func(file *os.File) error {
-		_, err := takeInto(ctx, ask, file, spoolsBeside(file), progress)
+func Take(ctx context.Context, ask Ask, path string, progress Progress) (h Header, err error) {
+	err = create(path, func(file *os.File) error {
+		h, err = takeInto(ctx, ask, file, spoolsBeside(file), progress)
 		return err
 	})
+	return h, err
 }
 
 // TakeStream is [Take] for a pipe. After a failure, what it has written is not a whole backup.
@@ -65,8 +69,17 @@ func takeInto(ctx context.Context, ask Ask, out io.Writer, newSpool func() (spoo
 	if err := writeHeader(out, h); err != nil {
 		return h, err
 	}
-	if err := copyGroups(ctx, out, h.Groups, copiesAtOnce, newTaker(ask, status, newSpool).follow, progress); err != nil {
+	t, copied := newTaker(ask, status, newSpool), new(atomic.Int32)
+	defer t.findCut(ctx, copied)()
+	err := copyGroups(ctx, out, h.Groups, copiesAtOnce, t.follow, func(done, groups int) {
+		copied.Store(int32(done))
+		progress(done, groups)
+	})
+	if err != nil {
 		return h, fmt.Errorf("no backup was made: %w", err)
+	}
+	if why := t.apart.Load(); why != nil {
+		h.Apart = *why
 	}
 	return h, nil
 }
@@ -141,7 +154,9 @@ type taker struct {
 	ask       Ask
 	newSpool  func() (spool, error)
 	sources   *sources
-	sealed    bool // the groups that serve are
+	sealed    bool                   // the groups that serve are
+	cut       node.Tails             // empty if there is none
+	apart     atomic.Pointer[string] // see [Header.Apart]
 	status    atomic.Pointer[server.Status]
 	forwarded atomic.Bool // the last copy came through the node that the operator chose
 }
@@ -158,9 +173,16 @@ const maxMoves = 3
 // follow copies the i-th group. If its voters all fail, it asks whether the group has others by now.
 func (t *taker) follow(ctx context.Context, i int) (spool, error) {
 	status := t.status.Load()
+	if at, ok := t.cut[cluster.GroupID(i)]; ok {
+		copied, err := t.group(ctx, status.Groups[i], status.Nodes, at)
+		if _, ours := errors.AsType[*fs.PathError](err); err == nil || ours {
+			return copied, err
+		}
+		t.noteApart(fmt.Sprintf("group %d was copied later: %v", i, err))
+	}
 	for moves := 0; ; moves++ {
 		g := status.Groups[i]
-		copied, err := t.group(ctx, g, status.Nodes)
+		copied, err := t.group(ctx, g, status.Nodes, message.EntryID{})
 		if _, ours := errors.AsType[*fs.PathError](err); err == nil || ours || moves == maxMoves {
 			return copied, err
 		}
@@ -177,12 +199,12 @@ func (t *taker) follow(ctx context.Context, i int) (spool, error) {
 }
 
 // group copies g from one of its voters, and starts over at another if that one fails.
-func (t *taker) group(ctx context.Context, g server.GroupStatus, nodes []server.NodeStatus) (spool, error) {
+func (t *taker) group(ctx context.Context, g server.GroupStatus, nodes []server.NodeStatus, at message.EntryID) (spool, error) {
 	failure := errors.New("it has no voters")
 	untried := slices.DeleteFunc(slices.Clone(nodes), func(n server.NodeStatus) bool { return !slices.Contains(g.Voters, n.Name) })
 	for len(untried) > 0 {
 		i := t.sources.acquire(g, untried)
-		copied, err := t.copy(ctx, server.BackupRequest{Group: g.ID, Sealed: t.sealed}, untried[i])
+		copied, err := t.copy(ctx, server.BackupRequest{Group: g.ID, At: at, Sealed: t.sealed}, untried[i])
 		t.sources.release(untried[i], err != nil)
 		if _, ours := errors.AsType[*fs.PathError](err); err == nil || ours || ctx.Err() != nil {
 			return copied, err

@@ -1,12 +1,12 @@
 // Package carts ends the locks that a loss of writes has stranded, and names the carts that it has left half sold.
 //
-// A restore, a salvage or a lossy recovery leaves each group at another instant of the old history, and a cart spans groups.
-// The steps of client/cart.lua assume that no mark is ever lost, so they cannot mend that.
+// A salvage or a lossy recovery leaves each group at another instant of the old history, and a cart spans groups. So does a
+// backup that could not have them all at one instant. The steps of client/cart.lua notice that a mark is lost, but cannot mend it.
 //
 // Only a lock says who has a part's seats and units now. A sold part may since have been refunded, and an absent one
 // sold to another buyer or deleted, and none of that shows in the cart's keys. So no part is changed unless it is locked:
 //
-//  1. If the record or a part says sold, the locks are sold, unless a seat shows that the cart was refunded.
+//  1. If the record or a part says sold, the record is closed as sold. So are the locks, unless a seat shows that the cart was refunded.
 //  2. If the record says void, they are released.
 //  3. If nothing is left of a decision, the cart gets its record back, and the gateways finish it.
 //
@@ -58,7 +58,11 @@ func Repair(ctx context.Context, to engine.PlainConn, groups int) (r Report, err
 }
 
 func (s *store) repair(ctx context.Context, c *cart, r *Report) error {
-	if err := s.readStates(ctx, c); err != nil || !c.isTorn() {
+	err := s.readStates(ctx, c)
+	if err == nil && c.lacksNote {
+		err = s.eachPart(ctx, c, "sold", "sold")
+	}
+	if err != nil || !c.isTorn() {
 		return err
 	}
 	switch {
@@ -68,11 +72,17 @@ func (s *store) repair(ctx context.Context, c *cart, r *Report) error {
 			return s.eachPart(ctx, c, "lock", "void")
 		}
 	case c.record == "sold" || c.has("sold"):
+		// First, since the gateways would finish an open cart even if it has been refunded.
+		if c.record == "" || c.record == "open" {
+			if err := s.step(ctx, c, c.list, "close", 0); err != nil {
+				return err
+			}
+		}
 		err := s.eachPart(ctx, c, "sold", "check")
-		if refusal, _ := err.(engine.ServerError); refusal.Code() == "REFUNDED" {
-			break
-		} else if err != nil {
+		if refusal, _ := err.(engine.ServerError); err != nil && refusal.Code() != "REFUNDED" {
 			return err
+		} else if err != nil && c.has("lock") {
+			break
 		}
 		// Even if a part is missing, or a gateway that met the gap would release these.
 		if err := s.eachPart(ctx, c, "lock", "sold"); err != nil {
@@ -91,7 +101,7 @@ func (s *store) repair(ctx context.Context, c *cart, r *Report) error {
 }
 
 func (s *store) step(ctx context.Context, c *cart, tag, step string, part int) error {
-	_, err := s.one(ctx, "EVAL", repairScript, "1", tag, step, c.name, c.parts, strconv.Itoa(part))
+	_, err := s.one(ctx, "EVAL", repairScript, "1", tag, step, c.name, c.parts, strconv.Itoa(part), c.list, strconv.FormatInt(c.noted.Milliseconds(), 10))
 	return err
 }
 

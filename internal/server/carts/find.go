@@ -26,6 +26,9 @@ type cart struct {
 	// The states of its record and of each part. That of a key that was lost, or is not yet written, is empty.
 	record string
 	marks  []string
+
+	noted     time.Duration // until the last of its notes expires; negative if it has none
+	lacksNote bool          // a sold part does, and would look lost once it is deleted
 }
 
 // deleted is the state of a key that the application has removed. Its absence is no loss.
@@ -35,7 +38,8 @@ const deleted = "deleted"
 // A key is written with its note, so both are lost together. The notes of a cart expire at about the same time.
 // Once they may have, only a cart that was caught midway is taken to have lost anything.
 func (c *cart) explainAbsences(notes []time.Duration) {
-	recent := slices.Max(notes) > 24*time.Hour || c.record == "open" || c.has("lock")
+	c.noted, c.lacksNote = slices.Max(notes), false
+	recent := c.noted > 24*time.Hour || c.record == "open" || c.has("lock")
 	if c.record == "" && (notes[0] > 0 || !recent) {
 		c.record = deleted
 	}
@@ -44,6 +48,7 @@ func (c *cart) explainAbsences(notes []time.Duration) {
 		if (mark == "" || mark == "void") && (notes[1+i] > 0 || !recent) {
 			c.marks[i] = deleted
 		}
+		c.lacksNote = c.lacksNote || mark == "sold" && notes[1+i] < 0 && recent
 	}
 }
 
@@ -59,7 +64,7 @@ func (c *cart) isTorn() bool {
 	case "void":
 		return c.has("lock") || c.has("sold")
 	}
-	return c.has("lock") && c.record != "open" || c.has("sold") && (c.has("lock") || c.lacksPart())
+	return c.has("lock") && c.record != "open" || c.has("sold") && (c.record == "" || c.has("lock") || c.lacksPart())
 }
 
 var (
@@ -125,7 +130,7 @@ func (s *store) scanGroup(ctx context.Context, groupKey string, report func(stri
 			return err
 		}
 		for _, c := range carts {
-			if c.isTorn() {
+			if c.isTorn() || c.lacksNote {
 				report(c.name, c)
 			}
 		}

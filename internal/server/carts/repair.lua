@@ -1,9 +1,18 @@
 -- One step of a cart's repair. Each may be repeated. client/cart.lua describes the keys.
-local key, call, step, cart, parts, at = KEYS[1], redis.call, unpack(ARGV)
+local key, call, step, cart, parts, at, list, noteMs = KEYS[1], redis.call, unpack(ARGV)
+local order, open, note = key .. ':order:' .. cart, key .. ':open:' .. cart, 'verdict/cart:' .. cart .. ':' .. key
+
+local function leaveNote()
+  if tonumber(noteMs) > 0 then call('SET', note, list .. ' ' .. parts, 'NX', 'PX', noteMs) end
+end
 
 if step == 'reopen' then
-  if call('SET', key .. ':order:' .. cart, 'open ' .. parts, 'NX') then call('SET', key .. ':open:' .. cart, '') end
-  return
+  if call('SET', order, 'open ' .. parts, 'NX') then call('SET', open, '') end
+  return leaveNote()
+elseif step == 'close' then
+  call('DEL', open)
+  call('SET', order, 'sold ' .. parts)
+  return leaveNote()
 end
 
 local mark, items = key .. '/cart:' .. cart, cjson.decode(parts)[tonumber(at)][2]
@@ -23,5 +32,6 @@ elseif call('GET', mark) == 'lock' then
     end
   end
   call('SET', mark, step)
-  if step == 'void' then call('DEL', 'verdict/cart:' .. cart .. ':' .. key) end
+  if step == 'void' then call('DEL', note) end
 end
+if step == 'sold' and call('GET', mark) == 'sold' then leaveNote() end

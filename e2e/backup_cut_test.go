@@ -1,0 +1,143 @@
+package e2e
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tallyhoe/verdict/client"
+	"github.com/tallyhoe/verdict/internal/lab/local"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/server"
+	"github.com/tallyhoe/verdict/internal/server/backup"
+)
+
+func TestABackupInMidSaleTearsNoCart(t *testing.T) {
+	t.Parallel()
+	const groups = 16
+	o := operate(t, local.Config{Nodes: 3, Groups: groups, ElectionTimeout: time.Second})
+	gateway := dialClient(t, o.Cluster, client.Options{})
+	ctx, stop := context.WithCancel(t.Context())
+	var buyers sync.WaitGroup
+	var begun, sold atomic.Int64
+	cartOf := func(n int64) tornCart { return tornCart{name: fmt.Sprint("c", n)} }
+	for range 8 {
+		buyers.Go(func() {
+			for ctx.Err() == nil {
+				cart := cartOf(begun.Add(1) - 1)
+				first, pool, last := cart.keys()
+				gateway.Hold(ctx, first, cart.name, time.Hour)
+				gateway.ReserveWithin(ctx, pool, cart.name, 2, time.Hour, 2)
+				gateway.Hold(ctx, last, cart.name, time.Hour)
+				if state, _ := gateway.ConfirmCart(ctx, client.Cart{Name: cart.name, Seats: []string{first, last}, Units: map[string]int64{pool: 2}}); state == client.Sold {
+					sold.Add(1)
+				}
+			}
+		})
+	}
+	eventually(t, "the sale is under way", func() bool { return sold.Load() >= 8 })
+	var path string
+	eventually(t, "a backup is of one instant", func() bool { // on a starved machine, the first may say that it is not
+		var h backup.Header
+		path = filepath.Join(t.TempDir(), "backup")
+		must(t, json.Unmarshal(o.run("backup", "--json", path), &h))
+		return h.Apart == ""
+	})
+	stop()
+	buyers.Wait()
+	o.Close()
+
+	c := dial(t, operate(t, local.Config{Nodes: 1, Groups: groups, Backup: path}).Node("n1").Addr)
+	var open [][]any
+	for i := range 16 {
+		list := fmt.Sprintf("{carts:%d}", i)
+		for cursor := any(0); cursor != "0"; {
+			page := c.served("SCANV", cursor, "MATCH", list+":open:*").([]any)
+			for _, row := range page[2].([]any) {
+				open = append(open, []any{list, "resume", strings.TrimPrefix(row.([]any)[0].(string), list+":open:")})
+			}
+			cursor = page[0]
+		}
+	}
+	endCarts(c, open)
+	whole := 0
+	for n := range begun.Load() {
+		cart := cartOf(n)
+		first, pool, last := cart.keys()
+		reads := [][]any{{"GET", first}, {"POOL", pool}, {"GET", last}}
+		got := fmt.Sprint(servedTogether(c, reads))
+		if got == fmt.Sprintf("[sold:%s [2 2 0] sold:%[1]s]", cart.name) {
+			whole++
+		} else if strings.Contains(got, ":") || strings.Contains(got, "[2 2 ") {
+			t.Errorf("cart %s has %s", cart.name, got)
+		}
+	}
+	same(t, whole >= 8, true)
+}
+
+// countersBackedUp sets a key in each group to 1, and has meddle act between the cut and the first copy. It returns the restored keys.
+func countersBackedUp(o operator, meddle func(ask backup.Ask)) (h backup.Header, counters string) {
+	const groups = 2
+	t, addr := o.t, o.Node("n1").Addr
+	setAll := func(n int) {
+		for g := range cluster.GroupID(groups) {
+			dial(t, addr).store(keyIn(o.Cluster, g), strconv.Itoa(n))
+		}
+	}
+	var ask backup.Ask
+	ask = func(ctx context.Context, _, verb string, arg, reply any) error {
+		send := func() error {
+			text, _ := server.Encode(arg)
+			text, err := client.Admin(ctx, addr, client.Options{Timeout: testTimeout}, verb, text)
+			if err != nil {
+				return err
+			}
+			return server.Decode(text, reply)
+		}
+		if verb != "backup-cut" {
+			return send()
+		}
+		eventually(t, "a cut is found", func() bool { return send() == nil })
+		setAll(2)
+		meddle(ask)
+		return nil
+	}
+	setAll(1)
+	var file bytes.Buffer
+	h, err := backup.TakeStream(bounded(t), ask, &file, func(int, int) {})
+	must(t, err)
+	path := filepath.Join(t.TempDir(), "backup")
+	must(t, os.WriteFile(path, file.Bytes(), 0o600))
+	o.Close()
+	restored := operate(t, local.Config{Nodes: 1, Groups: groups, Backup: path})
+	for g := range cluster.GroupID(groups) {
+		counters += fmt.Sprint(dial(t, restored.Node("n1").Addr).served("GET", keyIn(restored.Cluster, g)))
+	}
+	return h, counters
+}
+
+func TestABackupHasNothingFromAfterItsCut(t *testing.T) {
+	t.Parallel()
+	h, counters := countersBackedUp(operate(t, local.Config{Nodes: 3, Groups: 2}), func(backup.Ask) {})
+	same(t, h.Apart, "")
+	same(t, counters, "11")
+}
+
+func TestABackupThatHasLostItsCutSaysSo(t *testing.T) {
+	t.Parallel()
+	o := operate(t, local.Config{Nodes: 1, Groups: 2})
+	h, counters := countersBackedUp(o, func(ask backup.Ask) {
+		must(t, ask(bounded(t), "", "backup-keep", server.CutRequest{Cluster: o.status().Cluster, Copied: 1}, new(struct{})))
+	})
+	same(t, strings.HasPrefix(h.Apart, "group 0 was copied later"), true)
+	same(t, counters, "21")
+}

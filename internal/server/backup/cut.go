@@ -1,0 +1,50 @@
+package backup
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/server"
+	"github.com/tallyhoe/verdict/internal/sys/sleep"
+)
+
+// keepEvery is how often the nodes are told that the backup goes on.
+const keepEvery = 2 * time.Second
+
+// findCut has the nodes keep all groups as they are at one instant, until end is called. copied counts the groups that are done.
+func (t *taker) findCut(ctx context.Context, copied *atomic.Int32) (end func()) {
+	status := t.status.Load()
+	if len(status.Groups) == 1 {
+		return func() {}
+	}
+	if status.Level < cluster.CutLevel {
+		t.noteApart("the upgrade is not finalized")
+		return func() {}
+	}
+	if err := t.ask(ctx, "", "backup-cut", server.CutRequest{Cluster: status.Cluster}, &t.cut); err != nil {
+		t.noteApart(err.Error())
+	}
+	keep := func(ctx context.Context, addr string) error {
+		ctx, cancel := context.WithTimeout(ctx, keepEvery)
+		defer cancel()
+		return t.ask(ctx, addr, "backup-keep", server.CutRequest{Cluster: status.Cluster, Copied: cluster.GroupID(copied.Load())}, new(struct{}))
+	}
+	keeping, stop := context.WithCancel(ctx)
+	go func() {
+		for i := 0; sleep.For(keeping, keepEvery); i++ {
+			if keep(keeping, "") != nil { // the backup outlives the node that the operator chose
+				_ = keep(keeping, status.Nodes[i%len(status.Nodes)].Addr)
+			}
+		}
+	}()
+	return func() {
+		stop()
+		copied.Store(int32(len(status.Groups)))
+		_ = keep(ctx, "") // or the nodes soon give up by themselves
+	}
+}
+
+// noteApart takes the reason why the groups are not all of one instant, unless it has one.
+func (t *taker) noteApart(why string) { t.apart.CompareAndSwap(nil, &why) }
