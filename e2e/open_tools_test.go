@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -30,7 +29,6 @@ func backUpNewCluster(t *testing.T, values int) (path string) {
 
 func TestABackupThatIsSplicedFromTwoClustersIsRefused(t *testing.T) {
 	t.Parallel()
-	open := mark.OpenBug(t, "backup-1", "the spliced file passes")
 	split := func(path string) (head, lastGroup []byte) {
 		data, err := os.ReadFile(path)
 		must(t, err)
@@ -41,20 +39,26 @@ func TestABackupThatIsSplicedFromTwoClustersIsRefused(t *testing.T) {
 	head, _ := split(backUpNewCluster(t, 8))
 	_, lastGroup := split(backUpNewCluster(t, 0))
 	if _, err := backup.Verify(bytes.NewReader(slices.Concat(head, lastGroup))); err == nil {
-		open.Error("the spliced file passes")
+		t.Error("the spliced file passes")
 	}
 }
 
 func TestARestoreRefusesDataThatDoesNotFit(t *testing.T) {
 	t.Parallel()
-	open := mark.OpenBug(t, "backup-2", "were restored")
-	path, n := backUpNewCluster(t, 40), newLoneNode(t)
-	n.start(t, "--memory-limit", "1MiB")
-	out, err := exec.CommandContext(bounded(t), binary(t), "restore", path, "--addr", n.addr).CombinedOutput()
-	if err == nil {
-		open.Errorf("4 MB were restored onto a node with a limit of 1 MiB")
+	large, small := backUpNewCluster(t, 500), backUpNewCluster(t, 8)
+	for why, flags := range map[string][]string{
+		"whose --memory-limit is": {"--memory-limit", "1MiB"},
+		"whose memory is":         {"--memory-limit", "none", "--process-memory", "64MiB"},
+	} {
+		t.Run(why, func(t *testing.T) {
+			t.Parallel()
+			n := newLoneNode(t)
+			n.start(t, flags...)
+			exitsWith(t, why, "restore", large, "--addr", n.addr)
+			exitsWith(t, "no cluster yet", "status", "--addr", n.addr)
+			output(t, "", binary(t), "restore", small, "--addr", n.addr)
+		})
 	}
-	t.Logf("%s", out)
 }
 
 func TestAnImportMakesARedisAtItsVeryLimitEvictNothing(t *testing.T) {

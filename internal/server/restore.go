@@ -9,6 +9,8 @@ import (
 	"reflect"
 	"time"
 
+	"github.com/dustin/go-humanize"
+
 	"github.com/tallyhoe/verdict/internal/core/disk"
 	"github.com/tallyhoe/verdict/internal/core/kv"
 	"github.com/tallyhoe/verdict/internal/core/message"
@@ -123,6 +125,7 @@ func isFounding(m *cluster.Map) bool {
 type restoreBuffer struct {
 	cluster string
 	groups  map[cluster.GroupID]*restoredGroup
+	refusal error // of every further piece, once there is no room
 }
 
 type restoredGroup struct {
@@ -176,9 +179,12 @@ func (s *server) loadPiece(_ context.Context, p Piece) (_ none, err error) {
 	if m := s.cached(); m != nil {
 		return none{}, fmt.Errorf("%s already belongs to cluster %s", s.cfg.Name, m.Cluster)
 	}
+	if s.restoreBuffer.cluster == p.Cluster && s.restoreBuffer.refusal != nil {
+		return none{}, s.restoreBuffer.refusal
+	}
 	if s.restoreBuffer.groups == nil || s.restoreBuffer.cluster != p.Cluster {
 		s.restoreBuffer.discard()
-		s.restoreBuffer = restoreBuffer{p.Cluster, map[cluster.GroupID]*restoredGroup{}}
+		s.restoreBuffer = restoreBuffer{cluster: p.Cluster, groups: map[cluster.GroupID]*restoredGroup{}}
 	}
 	a := s.restoreBuffer.groups[p.Group]
 	if a == nil {
@@ -189,7 +195,38 @@ func (s *server) loadPiece(_ context.Context, p Piece) (_ none, err error) {
 	if err == nil && p.Last && a.state == nil {
 		a.state, err = a.loader.Finish()
 	}
-	return none{}, err
+	if err != nil {
+		return none{}, err
+	}
+	if err := s.checkRoom(); err != nil {
+		s.restoreBuffer.discard()
+		s.restoreBuffer.cluster, s.restoreBuffer.refusal = p.Cluster, err
+	}
+	return none{}, s.restoreBuffer.refusal
+}
+
+// checkRoom fails if the node has been sent more than it can hold. A serving node can be a third
+// over its limits, and its backup must fit on a node like it. So this allows for a half.
+func (s *server) checkRoom() error {
+	var bytes int64
+	for _, a := range s.restoreBuffer.groups {
+		if a.state != nil {
+			bytes += a.state.Use().Total()
+		}
+	}
+	tooMuch := func(what string, limit int64) error {
+		return fmt.Errorf("its share of the backup does not fit on %s, whose %s is %s; use more nodes, or larger ones", s.cfg.Name, what, humanize.IBytes(uint64(limit)))
+	}
+	const leastOutcomes = 1 << 20 // that any limit allows for
+	switch disk, _ := s.store.Room(); {
+	case s.memory.InUse() > s.cfg.plan().Ceiling():
+		return tooMuch("memory", s.cfg.ProcessMemory)
+	case s.cfg.MemoryLimit > 0 && bytes-leastOutcomes > s.cfg.MemoryLimit/2*3:
+		return tooMuch("--memory-limit", s.cfg.MemoryLimit)
+	case disk > 0 && bytes-leastOutcomes > disk/2*3:
+		return tooMuch("disk's limit for data", disk)
+	}
+	return nil
 }
 
 // checkLoaded is the last step before the nodes write. From then on, init founds no empty cluster on this one.

@@ -28,6 +28,9 @@ type Header struct {
 	Began   time.Time `json:"began"` // every write acknowledged before this is in it, but for the groups in Lost
 	Groups  int       `json:"groups"`
 
+	// Tie is a random number that each group's stream has in the place of a replica's ID. Earlier releases wrote 0, and ignore it.
+	Tie cluster.ReplicaID `json:"tie,omitempty"`
+
 	Settings cluster.Settings `json:"settings,omitzero"`
 	server.Layout
 

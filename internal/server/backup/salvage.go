@@ -41,6 +41,7 @@ func (t *taker) salvage(ctx context.Context, out io.Writer, lost []placement.Los
 	status := t.status.Load()
 	h := headerOf(*status)
 	h.Lost, h.Ends = lost, append(status.Succeeds, h.Cluster)
+	t.tie = h.Tie
 	if err := writeHeader(out, h); err != nil {
 		return err
 	}
@@ -56,7 +57,7 @@ func (t *taker) salvage(ctx context.Context, out io.Writer, lost []placement.Los
 // copyLost turns to no other survivor if the chosen one fails, since that may have less.
 func (t *taker) copyLost(ctx context.Context, lost placement.LostGroup) (spool, error) {
 	if lost.Node == "" {
-		return t.fill(func(out io.Writer) error { return writeEmpty(out, lost.Group) })
+		return t.fill(func(out io.Writer) error { return t.writeEmpty(out, lost.Group) })
 	}
 	nodes := t.status.Load().Nodes
 	i := slices.IndexFunc(nodes, func(n server.NodeStatus) bool { return n.Name == lost.Node })
@@ -70,10 +71,10 @@ func (t *taker) copyLost(ctx context.Context, lost placement.LostGroup) (spool, 
 	return copied, nil
 }
 
-func writeEmpty(out io.Writer, g cluster.GroupID) error {
+func (t *taker) writeEmpty(out io.Writer, g cluster.GroupID) error {
 	state := kv.New(g, kv.Heap, 0)
 	defer state.Close()
-	source, w := state.Snapshot(), snapshot.NewWriter(out, disk.SnapshotMeta{Group: g})
+	source, w := state.Snapshot(), snapshot.NewWriter(out, disk.SnapshotMeta{Group: g, Replica: t.tie})
 	for !source.Closed() {
 		chunk, _ := source.Next(nil)
 		if err := w.Write(chunk); err != nil {

@@ -85,6 +85,9 @@ func (s *scanner) snapshot(g cluster.GroupID, w io.Writer, use func(chunk []byte
 	if r.Meta.Group != g {
 		return fmt.Errorf("group %d is out of place", r.Meta.Group)
 	}
+	if r.Meta.Replica != s.Tie {
+		return errors.New("it belongs to another backup")
+	}
 	for {
 		chunk, err := r.Next()
 		if err == io.EOF {

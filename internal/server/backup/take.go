@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	mathrand "math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -70,6 +71,7 @@ func takeInto(ctx context.Context, ask Ask, out io.Writer, newSpool func() (spoo
 		return h, err
 	}
 	t, copied := newTaker(ask, status, newSpool), new(atomic.Int32)
+	t.tie = h.Tie
 	defer t.findCut(ctx, copied)()
 	err := copyGroups(ctx, out, h.Groups, copiesAtOnce, t.follow, func(done, groups int) {
 		copied.Store(int32(done))
@@ -121,7 +123,7 @@ func copyGroups(ctx context.Context, out io.Writer, groups, atOnce int, copyOf f
 
 func headerOf(status server.Status) Header {
 	h := Header{Cluster: status.Cluster, Began: time.Now().UTC().Truncate(time.Second), Groups: len(status.Groups), Settings: status.Settings}
-	h.LeaderZone = status.LeaderZone
+	h.LeaderZone, h.Tie = status.LeaderZone, cluster.ReplicaID(mathrand.Uint64())
 	// Too few replicas to survive a failure are no setting to keep, if the cluster merely lacked the nodes.
 	if status.Replicas >= 3 || status.Replicas < len(status.Nodes) {
 		h.Replicas = status.Replicas
@@ -154,6 +156,7 @@ type taker struct {
 	ask       Ask
 	newSpool  func() (spool, error)
 	sources   *sources
+	tie       cluster.ReplicaID      // see [Header.Tie]
 	sealed    bool                   // the groups that serve are
 	cut       node.Tails             // empty if there is none
 	apart     atomic.Pointer[string] // see [Header.Apart]
@@ -264,7 +267,7 @@ func (t *taker) copyTo(ctx context.Context, out io.Writer, req server.BackupRequ
 	if err != nil {
 		return err
 	}
-	w := snapshot.NewWriter(out, disk.SnapshotMeta{Group: req.Group, Term: p.Term, Index: p.Index})
+	w := snapshot.NewWriter(out, disk.SnapshotMeta{Group: req.Group, Replica: t.tie, Term: p.Term, Index: p.Index})
 	for {
 		for _, chunk := range p.Chunks {
 			if err := w.Write(chunk); err != nil {
