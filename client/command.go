@@ -34,6 +34,10 @@ func (c *Command) HoldAll(seats [][]byte, token []byte, ttl time.Duration) *Comm
 	if len(seats) == 1 {
 		return c.Hold(seats[0], token, ttl)
 	}
+	return c.holdEach(seats, token, ttl)
+}
+
+func (c *Command) holdEach(seats [][]byte, token []byte, ttl time.Duration) *Command {
 	c.begin("MSETEX").number(int64(len(seats)))
 	for _, seat := range seats {
 		c.key(seat).value(token)

@@ -51,7 +51,11 @@ func (c *Client) Hold(ctx context.Context, seat, token string, ttl time.Duration
 // HoldAll takes all of seats, or none if any is taken. They must share a {tag}.
 func (c *Client) HoldAll(ctx context.Context, seats []string, token string, ttl time.Duration, opts ...WriteOption) Outcome {
 	w := c.newWaiter()
-	return c.do(ctx, w, w.command.HoldAll(asBytes(seats), []byte(token), ttl), opts)
+	o := c.do(ctx, w, w.command.HoldAll(asBytes(seats), []byte(token), ttl), opts)
+	if o.Err == ErrIDReused && len(seats) == 1 { // perhaps by release 0.1.0; the ID has its outcome, so this cannot be executed
+		return c.Do(ctx, new(Command).holdEach(asBytes(seats), []byte(token), ttl), opts...)
+	}
+	return o
 }
 
 // Confirm replaces token's hold on seat with sold, which does not expire.

@@ -6,7 +6,9 @@ import (
 	"net"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/tallyhoe/verdict/client"
 	"github.com/tallyhoe/verdict/internal/lab/local"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
@@ -183,4 +185,35 @@ func TestFollowDoesNotUndoItsListingWithOlderChanges(t *testing.T) {
 			same(t, d("map"), "{s}1=sold {s}2=ann")
 		})
 	}
+}
+
+func TestClientsResumeTheIDsOfTheirEarlierRelease(t *testing.T) {
+	t.Parallel()
+	site := startCluster(t, local.Config{Nodes: 1, Groups: 1})
+	c, args := dial(t, site.Node("n1").Addr), []string{startSidecar(t, site).url()}
+	ids := []client.ID{newID(), newID(), newID(), newID()}
+	for i, earlier := range [][]any{
+		{"MSETEX", 1, "seat", "ann", "NX", "PX", 600000},
+		{"TXN", "IF", "seat", "EQ", "ann", "THEN", "SET", "seat", "ann", "PX", 700000},
+		{"TXN", "IF", "seat", "EQ", "ann", "THEN", "SET", "seat", "sold"},
+		{"TXN", "IF", "seat", "EQ", "sold", "THEN", "DEL", "seat"},
+	} {
+		c.commit(ids[i], earlier...)
+		args = append(args, ids[i].String())
+	}
+	same(t, dialClient(t, site, client.Options{}).HoldAll(bounded(t), []string{"seat"}, "ann", 10*time.Minute, client.WithID(ids[0])).Won(), true)
+	expectOfPackages(t, `
+v = verdict.Verdict(args[0], timeout=60)
+print(v.hold("seat", "ann", 600000, id=args[1]).won, v.extend("seat", "ann", 700000, id=args[2]).won,
+      v.confirm("seat", "ann", "sold", id=args[3]).won, v.release("seat", "sold", id=args[4]).won)
+try: v.hold("seat", "bob", 600000, id=args[1])
+except verdict.Refused: print("refused")
+`, `
+const v = new verdict.Verdict(args[0], { timeoutMs: 60_000 }), seat = ["seat"];
+const calls = [v.hold(seat, "ann", 600000, { id: args[1] }), v.extend(seat, "ann", 700000, { id: args[2] }),
+  v.confirm(seat, "ann", "sold", { id: args[3] }), v.release(seat, "sold", { id: args[4] })];
+console.log(...(await Promise.all(calls)).map((outcome) => outcome.won));
+await v.hold(seat, "bob", 600000, { id: args[1] }).catch((e) => e instanceof verdict.Refused && console.log("refused"));
+v.close();
+`, "true true true true\nrefused\n", args...)
 }

@@ -124,8 +124,8 @@ export class Verdict {
    * @param {string[]} seats @param {string} token @param {number} ttlMs @param {WriteOptions} [options]
    */
   hold(seats, token, ttlMs, options) {
-    if (seats.length === 1) return this.write(["SET", seats[0], token, "NX", "PX", ttlMs], options);
-    return this.write(["MSETEX", seats.length, ...seats.flatMap((seat) => [seat, token]), "NX", "PX", ttlMs], options);
+    const forAny = ["MSETEX", seats.length, ...seats.flatMap((seat) => [seat, token]), "NX", "PX", ttlMs];
+    return this.#call(seats.length === 1 ? ["SET", ...forAny.slice(2)] : forAny, forAny, options);
   }
 
   /**
@@ -134,7 +134,7 @@ export class Verdict {
    */
   async extend(seats, token, ttlMs, options) {
     if (ttlMs <= 0) throw new Refused("a time to live must be above 0"); // PEXPIRE would free them
-    return this.write(ifHeld(seats, token, "PEXPIRE", ttlMs), options);
+    return this.#call(ifHeld(seats, token, "PEXPIRE", ttlMs), ifHeld(seats, token, "SET", token, "PX", ttlMs), options);
   }
 
   /**
@@ -142,8 +142,8 @@ export class Verdict {
    * @param {string[]} seats @param {string} token @param {string} sold @param {WriteOptions} [options]
    */
   confirm(seats, token, sold, options) {
-    if (seats.length === 1) return this.write(["SET", seats[0], sold, "IFEQ", token], options);
-    return this.write(ifHeld(seats, token, "SET", sold), options);
+    const forAny = ifHeld(seats, token, "SET", sold);
+    return this.#call(seats.length === 1 ? ["SET", seats[0], sold, "IFEQ", token] : forAny, forAny, options);
   }
 
   /**
@@ -151,8 +151,22 @@ export class Verdict {
    * @param {string[]} seats @param {string} token @param {WriteOptions} [options]
    */
   release(seats, token, options) {
-    if (seats.length === 1) return this.write(["DELIFEQ", seats[0], token], options);
-    return this.write(ifHeld(seats, token, "DEL"), options);
+    const forAny = ifHeld(seats, token, "DEL");
+    return this.#call(seats.length === 1 ? ["DELIFEQ", seats[0], token] : forAny, forAny, options);
+  }
+
+  /**
+   * `earlier` is what release 0.1.0 sent. After IDREUSED, the ID has its outcome, so that cannot be executed.
+   * @param {(string | number)[]} command @param {(string | number)[]} earlier @param {WriteOptions} [options] @returns {Promise<Outcome>}
+   */
+  async #call(command, earlier, options) {
+    try {
+      const outcome = await this.write(command, options);
+      if (outcome.status !== "unknown" || !outcome.reason.startsWith("IDREUSED")) return outcome;
+    } catch (e) {
+      if (!(e instanceof Refused && e.message.startsWith("IDREUSED"))) throw e;
+    }
+    return this.write(earlier, options);
   }
 
   /**

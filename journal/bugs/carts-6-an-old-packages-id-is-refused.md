@@ -1,4 +1,4 @@
-# carts-6. An ID that an old package began gets `IDREUSED` from a new one
+# carts-6. An ID that an old package began got `IDREUSED` from a new one
 
 **Who found it.** A model that tested the fixes to carts and packages.
 
@@ -6,6 +6,11 @@
 
 **Cause.** [gateway-11's fix](gateway-11-an-id-could-not-change-language.md) changed how the call is spelled, and an ID belongs to one command.
 
-**Not changed.** A fix needs the old spellings in each package or in the nodes, and that code would serve only old programs. It is a cost of the upgrade instead. [The changelog](../../CHANGELOG.md) gives the step: settle such an ID with `cancel`, which tells its outcome whatever the spelling.
+**Fix.** After `IDREUSED`, Python, Node and Go's `Client.HoldAll` send what their earlier release did. That cannot be executed, since the ID has an outcome. It gets that outcome, or `IDREUSED` again.
 
-**Test.** None, since it needs the old package.
+**What no release can mend** is the reverse, since the old package is what it is. The nodes could treat both spellings as one command, but outcomes keep the hash of the old one, and its result differs.
+[The changelog](../../CHANGELOG.md) gives the step: settle such an ID with `cancel`. That also goes for the Java example, and for a Go `Command`, which is one spelling by design.
+
+**Cost.** An ID that really is reused takes a second request to be refused.
+
+**Test.** TestClientsResumeTheIDsOfTheirEarlierRelease.

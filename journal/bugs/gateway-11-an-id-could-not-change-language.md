@@ -10,6 +10,6 @@
 
 **Not chosen.** Trying the other spellings after `IDREUSED` would also cover old packages, but every language would have to know every form for good.
 
-**Cost.** For one seat, the result of a hold or a confirm is `OK` or null, where it was 1 or 0. An ID that an old package began for these calls gets `IDREUSED` from a new one.
+**Cost.** For one seat, the result of a hold or a confirm is `OK` or null, where it was 1 or 0. An ID that an old package began for these calls got `IDREUSED` from a new one, which is [carts-6](carts-6-an-old-packages-id-is-refused.md).
 
 **Test.** TestClientsOfAllLanguagesWorkTogether, "an ID that another began": eleven calls, for each pair of the four languages.

@@ -7,7 +7,7 @@ from importlib.resources import files
 from typing import Any
 
 from .connection import Connections, Word
-from .model import CartState, Change, Committed, NotApplied, Outcome, Page, Pool, Refused, Trimmed, Unavailable, new_id
+from .model import CartState, Change, Committed, NotApplied, Outcome, Page, Pool, Refused, Trimmed, Unavailable, Unknown, new_id
 
 _CART_SCRIPT = files(__package__).joinpath("cart.lua").read_bytes()
 _CART_LISTS = [f"{{carts:{i}}}" for i in range(16)]
@@ -17,6 +17,11 @@ Seats = str | Sequence[str]
 
 def _each(seats: Seats) -> Sequence[str]:
     return [seats] if isinstance(seats, (str, bytes)) else list(seats)
+
+
+def _if_held(seats: Sequence[str], token: str, verb: str, *args: Word) -> list[Word]:
+    tests = [word for seat in seats for word in ("IF", seat, "EQ", token)]
+    return ["TXN", *tests, "THEN", *(word for seat in seats for word in (verb, seat, *args))]
 
 
 class Verdict:
@@ -59,33 +64,37 @@ class Verdict:
 
     def hold(self, seats: Seats, token: str, ttl_ms: int, *, id: str | None = None) -> Outcome:
         """Takes seats of one tag, if all are free."""
-        if len(seats := _each(seats)) == 1:
-            return self.write("SET", *seats, token, "NX", "PX", ttl_ms, id=id)
-        pairs = [word for seat in seats for word in (seat, token)]
-        return self.write("MSETEX", len(pairs) // 2, *pairs, "NX", "PX", ttl_ms, id=id)
+        pairs = [word for seat in _each(seats) for word in (seat, token)]
+        for_any: list[Word] = ["MSETEX", len(pairs) // 2, *pairs, "NX", "PX", ttl_ms]
+        return self._call(["SET", *for_any[2:]] if len(pairs) == 2 else for_any, for_any, id)
 
     def extend(self, seats: Seats, token: str, ttl_ms: int, *, id: str | None = None) -> Outcome:
         """Gives seats of one tag a new time to live, if `token` holds them all."""
         if ttl_ms <= 0:  # PEXPIRE would free them
             raise Refused("a time to live must be above 0")
-        return self._if_held(seats, token, id, "PEXPIRE", ttl_ms)
+        seats = _each(seats)
+        return self._call(_if_held(seats, token, "PEXPIRE", ttl_ms), _if_held(seats, token, "SET", token, "PX", ttl_ms), id)
 
     def confirm(self, seats: Seats, token: str, sold: str, *, id: str | None = None) -> Outcome:
         """Gives seats of one tag the value `sold` for good, if `token` holds them all."""
-        if len(seats := _each(seats)) == 1:
-            return self.write("SET", *seats, sold, "IFEQ", token, id=id)
-        return self._if_held(seats, token, id, "SET", sold)
+        for_any = _if_held(seats := _each(seats), token, "SET", sold)
+        return self._call(["SET", *seats, sold, "IFEQ", token] if len(seats) == 1 else for_any, for_any, id)
 
     def release(self, seats: Seats, token: str, *, id: str | None = None) -> Outcome:
         """Frees seats of one tag, if `token` holds them all."""
-        if len(seats := _each(seats)) == 1:
-            return self.write("DELIFEQ", *seats, token, id=id)
-        return self._if_held(seats, token, id, "DEL")
+        for_any = _if_held(seats := _each(seats), token, "DEL")
+        return self._call(["DELIFEQ", *seats, token] if len(seats) == 1 else for_any, for_any, id)
 
-    def _if_held(self, seats: Seats, token: str, id: str | None, verb: str, *args: Word) -> Outcome:
-        tests = [word for seat in _each(seats) for word in ("IF", seat, "EQ", token)]
-        effects = [word for seat in _each(seats) for word in (verb, seat, *args)]
-        return self.write("TXN", *tests, "THEN", *effects, id=id)
+    def _call(self, command: list[Word], earlier: list[Word], id: str | None) -> Outcome:
+        """`earlier` is what release 0.1.0 sent. After IDREUSED, the ID has its outcome, so that cannot be executed."""
+        try:
+            outcome = self.write(*command, id=id)
+            if not (isinstance(outcome, Unknown) and outcome.reason.startswith("IDREUSED")):
+                return outcome
+        except Refused as e:
+            if not str(e).startswith("IDREUSED"):
+                raise
+        return self.write(*earlier, id=id)
 
     def set_pool_limit(self, pool: str, limit: int, *, id: str | None = None) -> Outcome:
         """Creates a pool, or changes its limit."""
