@@ -53,8 +53,12 @@ func (p *prober) poll(now settle.Time, d *directory, view settle.View) {
 	}
 }
 
+// sparedTimeouts is for how many more election timeouts a connection may be silent if TCP acknowledges
+// what it sends. It cannot be for ever, since a TCP proxy does that too when the way behind it is dead.
+const sparedTimeouts = 5
+
 // stalledConns returns the open connections that have owed a reply for an election timeout, with no sign of life.
-// The machine of a frozen or busy node still acknowledges what it is sent, and such a node must be spared handshakes.
+// The machine of a frozen or busy node still acknowledges what it is sent, and such a node is spared handshakes for longer.
 func (n *node) stalledConns(now settle.Time, electionTimeout time.Duration) (stalled []*conn) {
 	for i := range n.conns {
 		c := n.conns[i].Load()
@@ -62,7 +66,10 @@ func (n *node) stalledConns(now settle.Time, electionTimeout time.Duration) (sta
 			continue
 		}
 		allowed := electionTimeout + time.Duration(c.watchUpload(now))*uploadByteTime
-		if c.silentSince(now-allowed) && !c.isAcknowledged() {
+		if c.isAcknowledged() {
+			allowed += sparedTimeouts * electionTimeout
+		}
+		if c.silentSince(now - allowed) {
 			stalled = append(stalled, c)
 		}
 	}
