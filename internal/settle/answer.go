@@ -33,6 +33,10 @@ func (g *Group[T]) Answer(now Time, t Ticket, o outcome.Outcome, retryAfter time
 		if o.Position.Term > g.route.term {
 			g.catchUp(now, t.Node)
 		}
+	case o.Status == outcome.Expired && g.mayHaveGuessedWrong(now, r):
+		r.Since, r.guessed = 0, false
+		g.catchUp(now, t.Node)
+		g.park(now, r, max(g.tickEvery(), 2*(now-r.since)))
 	case o.Status != outcome.Expired && g.overlapFailed(now, t, r): // an expired attempt may have committed
 	case r.Kind == Fate:
 		if r.Term == 0 && o.Status == outcome.NotApplied && o.Reason < outcome.Cancelled {
@@ -60,6 +64,13 @@ func (g *Group[T]) Answer(now Time, t Ticket, o outcome.Outcome, retryAfter time
 		g.conclude(now, t.Node, r, o)
 	}
 	g.ask()
+}
+
+// mayHaveGuessedWrong reports whether r, which began after any loss of writes, may have named a term from before one.
+// A client that was idle can do that. No loss fits into an attempt of less than an election timeout.
+func (g *Group[T]) mayHaveGuessedWrong(now Time, r *Request[T]) bool {
+	doubtful := g.route.term > r.Since || now-g.toldTerm > time.Second
+	return r.guessed && doubtful && r.at != 0 && now-r.since < g.cfg.ElectionTimeout
 }
 
 // rename starts r again under a new ID, since the old one is void. A node does that to a backlog that cannot commit in time.

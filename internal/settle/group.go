@@ -124,6 +124,7 @@ type Group[T any] struct {
 	progress Time // when the group last committed a write or served a read
 	busy     Time // when it last did so, or a node refused a request for overload
 	resumed  Time // when an outage last ended
+	toldTerm Time // when a node last named the leader
 	located  Time // when a node was last asked for the leader
 	cutOff   Time // when a node last said that it is
 

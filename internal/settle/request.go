@@ -53,6 +53,7 @@ type Request[T any] struct {
 	tried   Time           // when that attempt was sent
 	refusal outcome.Reason // why the latest attempt came to nothing
 
+	guessed     bool   // Since is only the term that the Group knew at the first attempt
 	unexecuted  int    // the attempts that nodes have turned away, if it is a write that is not Fresh
 	cancelledIn uint64 // the term in which a cancellation was last sent beside it
 

@@ -76,6 +76,7 @@ func (g *Group[T]) Leader(now Time, from cluster.NodeID, term uint64, leader clu
 		g.reclaim(now, func(p *peer) bool { return p != nil && g.misplaced(p, sender) })
 	}
 	if current {
+		g.toldTerm = now
 		g.serveLoose(now)
 		g.ask()
 	}

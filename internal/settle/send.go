@@ -85,7 +85,7 @@ func (g *Group[T]) send(now Time, r *Request[T], p *peer) {
 		r.Since = cmp.Or(r.earlier.fence, r.Term, g.knownTerm()) // every attempt before that is dead
 		g.attempt(t, r, r.fence)
 	default:
-		r.Since = cmp.Or(r.Since, g.knownTerm())
+		r.Since, r.guessed = cmp.Or(r.Since, g.knownTerm()), r.Kind == Write && r.Since == 0 && r.Attempts == 0
 		g.attempt(t, r, 0)
 	}
 }

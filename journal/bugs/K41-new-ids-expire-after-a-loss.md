@@ -2,18 +2,32 @@
 
 **Expected to fail:** TestANewIDIsServedRightAfterARestore.
 
-Open. The answer is true, and the write is not executed, but the clients cannot write for that minute.
+Open for that minute, and mended for later. The answer is true, and the write is not executed, but the clients cannot write meanwhile.
 
 **Who found it.** The model that built the restore, which stated it as a limit.
 
-**How it shows.** Every `REQ` gets `EXPIRED`. Later, an idle Go client's first `WithID` write can too, because it names its old term.
+## The first minute
 
 **Cause.** A lost write's ID may be dated a minute ahead, and must never be executed again. A new ID of that minute looks the same.
 
-**Options,** all only argued:
+**No node can serve such an ID.** Take an ID that is dated 30 s after the loss. In one history it was valid, committed and acknowledged just before the loss. In another it is made 30 s afterwards.
+The surviving states are equal, and so are the bytes of `REQ id …`. The first must get `EXPIRED`, so the second does too.
+`SINCE` with a new term, as in the marked test, does not help. `EXPIRED` promises that the ID is never executed later, and any replica may have said so to a plain resend, without a record.
 
-| Option | Why not yet |
+| Option (argued) | Why not |
 |---|---|
-| Let `SINCE` with a term of the new cluster lift the fence | The term must then be in the log's entry, and every ID's floor has two cases. A resumed ID whose `SINCE` the client has filled in by itself would be executed twice. |
-| Have the clients date their own IDs past the fence, as the proxy does for plain writes | [The repair of carts](guards-7-a-restore-left-half-carts.md) would then race with buyers for the lost seats. |
-| Leave `SINCE` out of a first `WithID` attempt | It is all that protects a caller who resumes a lost write without `Since`. |
+| Allow IDs less lead | It narrows the promise about clients' clocks, and earlier backups need the minute still. |
+| A client that made the ID itself sends the write again under one that is dated past the fence | `EXPIRED` does not say that the attempt had no effect. A client whose clock is slow by about the retention period could execute a write twice. A further answer from the nodes would make it safe. But it does nothing for stored IDs, and after a lossy recovery, running gateways would sell the lost seats and finish refunded carts before [the repair](guards-7-a-restore-left-half-carts.md) has run. |
+
+## Later
+
+**How it showed.** After the minute, an idle Go client's first `WithID` write still got `EXPIRED`, in 2 runs of 4. By reading, an idle proxy did the same to any `REQ`.
+
+**Cause.** Without the caller's `Since`, the client names the term that it knows, which was from before the loss.
+
+**Fix.** If such a first attempt gets `EXPIRED` within an election timeout, the client asks for the term, and makes one more. A recovery takes longer than that, so the first cannot have been lost.
+A term that the caller gave is never replaced. Leaving `SINCE` out of first attempts would have left them unprotected while they wait through a recovery.
+
+**Cost.** An ID that really has expired can take two attempts to say so. At first each one did, and TestAnswersOtherThanCommittedMakeRoomToo showed that 2,000 then took 19 s. So a term that a node has named within a second is trusted.
+
+**Test.** TestAnIdleClientsOldTermDoesNotMakeAnIDExpire.
