@@ -4,13 +4,11 @@ import (
 	"testing"
 
 	"github.com/tallyhoe/verdict/internal/lab/local"
-	"github.com/tallyhoe/verdict/internal/lab/mark"
 )
 
 // This is the node's part in why cluster clients stay with it. To it, frozen peers are the same as a cut.
 func TestANodeThatIsCutOffSendsClusterClientsElsewhere(t *testing.T) {
 	t.Parallel()
-	open := mark.OpenBug(t, "packages-1", "it lists itself")
 	c := startCluster(t, local.Config{Nodes: 3, Groups: 1})
 	conn := dial(t, c.Node("n1").Addr)
 	conn.served("SET", "seat", "ann")
@@ -19,7 +17,7 @@ func TestANodeThatIsCutOffSendsClusterClientsElsewhere(t *testing.T) {
 	eventually(t, "n1 knows of no leader", func() bool {
 		return isError(conn.do("GET", "seat"), "REFUSED") && conn.do("LOCATE", "seat").([]any)[2] == ""
 	})
-	if owner := conn.do("CLUSTER", "SLOTS").([]any)[0].([]any)[2].([]any); owner[2] == conn.do("CLUSTER", "MYID") {
-		open.Errorf("it lists itself for slots that it cannot serve")
-	}
+	eventually(t, "n1 lists another node", func() bool {
+		return conn.do("CLUSTER", "SLOTS").([]any)[0].([]any)[2].([]any)[2] != conn.do("CLUSTER", "MYID")
+	})
 }

@@ -1,16 +1,19 @@
 # packages-1. Stock cluster clients stay with a node that is cut off
 
-**Expected to fail:** TestANodeThatIsCutOffSendsClusterClientsElsewhere.
-
-Open. No answer is wrong.
+The node's part is mended. The rest is in the libraries. No answer is wrong.
 
 **Who found it.** A model that tested the client packages.
 
 **How it shows.** One node of five was cut off from its peers. For keys that it had led, rueidis, node-redis and redis-py got `unknown` for all of 40 and 70 s, and go-redis for 56 s. The same loop over plain connections paused for 0.7 s.
 
-**Cause.** These libraries fetch the slots again on `MOVED` or a broken connection, and get neither. The node also lists itself for every group whose leader it does not know, which is the part that the test shows.
+**Cause.** These libraries fetch the slots again on `MOVED` or a broken connection, and get neither. The node also listed itself for every group whose leader it did not know, so a client that did ask it sent it everything.
 
-**Options,** only argued. `MOVED` and a closed connection are just what makes these libraries resend plain writes, so either would trade a wait for a write that runs twice.
-Listing other nodes does not help by itself, since the libraries do not ask. Nothing at the node can help if it is frozen.
+**Fix.** If most of a group's voters are silent and no leader is known, `CLUSTER SLOTS` names one of those voters. **Cost:** if they are really dead, a cluster client gets errors from connecting in the place of `REFUSED`.
 
-The manual now advises plain connections or the proxy.
+**Why no node can mend the rest** (argued). A frozen node says nothing at all. One that is cut off has only those two ways to make a library ask.
+A cluster client's connections for data say the same as a plain client's, so whatever the node does, it does to both. A plain client cannot follow `MOVED`.
+A connection that is closed in the place of a reply withholds the promised `unknown`, and makes these libraries resend plain writes.
+
+The manual advises plain connections or the proxy.
+
+**Test.** TestANodeThatIsCutOffSendsClusterClientsElsewhere.

@@ -79,12 +79,12 @@ func splitAddr(addr string) (host string, port int64) {
 	return host, port
 }
 
-func clusterSlots(dst []byte, c *conn, m *cluster.Map, _ [][]byte) []byte {
+func clusterSlots(dst []byte, c *conn, m *cluster.Map, silent []cluster.NodeID) []byte {
 	c.library = true
 	dst = resp.AppendArray(dst, len(m.Groups))
 	for g := range m.Groups {
 		first, last := cluster.SlotRange(cluster.GroupID(g), len(m.Groups))
-		master := masterOf(m, g, c.server.self)
+		master := masterOf(m, g, standIn(m, g, c.server.self, silent))
 		host, port := splitAddr(master.Addr)
 		dst = appendInts(resp.AppendArray(dst, 3), int64(first), int64(last))
 		dst = resp.AppendInt(resp.AppendBulk(resp.AppendArray(dst, 3), host), port)
