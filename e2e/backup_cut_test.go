@@ -84,7 +84,7 @@ func TestABackupInMidSaleTearsNoCart(t *testing.T) {
 	same(t, whole >= 8, true)
 }
 
-// countersBackedUp sets a key in each group to 1, and has meddle act between the cut and the first copy. It returns the restored keys.
+// countersBackedUp sets a key in each group to 1. Between the cut and the first copy, it sets them to 2, and calls meddle. It returns the restored keys.
 func countersBackedUp(o operator, meddle func(ask backup.Ask)) (h backup.Header, counters string) {
 	const groups = 2
 	t, addr := o.t, o.Node("n1").Addr
@@ -94,6 +94,7 @@ func countersBackedUp(o operator, meddle func(ask backup.Ask)) (h backup.Header,
 		}
 	}
 	var ask backup.Ask
+	meddled := false
 	ask = func(ctx context.Context, _, verb string, arg, reply any) error {
 		send := func() error {
 			text, _ := server.Encode(arg)
@@ -109,12 +110,14 @@ func countersBackedUp(o operator, meddle func(ask backup.Ask)) (h backup.Header,
 		eventually(t, "a cut is found", func() bool { return send() == nil })
 		setAll(2)
 		meddle(ask)
+		meddled = true
 		return nil
 	}
 	setAll(1)
 	var file bytes.Buffer
 	h, err := backup.TakeStream(bounded(t), ask, &file, func(int, int) {})
 	must(t, err)
+	same(t, meddled, true)
 	path := filepath.Join(t.TempDir(), "backup")
 	must(t, os.WriteFile(path, file.Bytes(), 0o600))
 	o.Close()
