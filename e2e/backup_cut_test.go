@@ -84,6 +84,16 @@ func TestABackupInMidSaleTearsNoCart(t *testing.T) {
 	same(t, whole >= 8, true)
 }
 
+// askFirst sends an administrative verb to the first node.
+func (o operator) askFirst(ctx context.Context, verb string, arg, reply any) error {
+	text, _ := server.Encode(arg)
+	text, err := client.Admin(ctx, o.Node("n1").Addr, client.Options{Timeout: testTimeout}, verb, text)
+	if err != nil {
+		return err
+	}
+	return server.Decode(text, reply)
+}
+
 // countersBackedUp sets a key in each group to 1. Between the cut and the first copy, it sets them to 2, and calls meddle. It returns the restored keys.
 func countersBackedUp(o operator, meddle func(ask backup.Ask)) (h backup.Header, counters string) {
 	const groups = 2
@@ -96,14 +106,7 @@ func countersBackedUp(o operator, meddle func(ask backup.Ask)) (h backup.Header,
 	var ask backup.Ask
 	meddled := false
 	ask = func(ctx context.Context, _, verb string, arg, reply any) error {
-		send := func() error {
-			text, _ := server.Encode(arg)
-			text, err := client.Admin(ctx, addr, client.Options{Timeout: testTimeout}, verb, text)
-			if err != nil {
-				return err
-			}
-			return server.Decode(text, reply)
-		}
+		send := func() error { return o.askFirst(ctx, verb, arg, reply) }
 		if verb != "backup-cut" {
 			return send()
 		}

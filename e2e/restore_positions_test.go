@@ -1,12 +1,15 @@
 package e2e
 
 import (
+	"context"
 	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/lab/local"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
+	"github.com/tallyhoe/verdict/internal/server"
+	"github.com/tallyhoe/verdict/internal/server/backup"
 )
 
 // A cluster is restored, loses its majority, is recovered, and is then restored from the same backup.
@@ -35,5 +38,26 @@ func TestPositionsRiseThroughARestoreThatFollowsARecovery(t *testing.T) {
 	term, index := position(operate(t, local.Config{Groups: 1, Backup: path}))
 	if term <= lostTerm || index <= lostIndex {
 		t.Errorf("after term %d and index %d come term %d (%+d) and index %d (%+d)", lostTerm, lostIndex, term, term-lostTerm, index, index-lostIndex)
+	}
+}
+
+// The backup is of a cluster whose clocks were once far ahead.
+func TestARestoreResumesAboveTheBackupsTermInEveryGroup(t *testing.T) {
+	t.Parallel()
+	const term = 1 << 52
+	o, path := operate(t, local.Config{Nodes: 1, Groups: 2}), filepath.Join(t.TempDir(), "backup")
+	_, err := backup.Take(bounded(t), func(ctx context.Context, _, verb string, arg, reply any) error {
+		err := o.askFirst(ctx, verb, arg, reply)
+		if p, ok := reply.(*server.Piece); ok {
+			p.Term = term
+		}
+		return err
+	}, path, func(int, int) {})
+	must(t, err)
+	o.Close()
+	for _, g := range operate(t, local.Config{Nodes: 1, Groups: 2, Backup: path}).status().Groups {
+		if g.Term <= term {
+			t.Errorf("group %d is back at term %d", g.ID, g.Term)
+		}
 	}
 }

@@ -137,6 +137,9 @@ type restoredGroup struct {
 
 // load takes in p's chunks.
 func (a *restoredGroup) load(p Piece) error {
+	if len(p.Chunks) > 0 { // one without may only be trying the way
+		a.last = message.EntryID{Term: p.Term, Index: p.Index}
+	}
 	for i, chunk := range p.Chunks {
 		if a.begun != nil {
 			chunk, a.begun = append(a.begun, chunk...), nil
@@ -188,7 +191,7 @@ func (s *server) loadPiece(_ context.Context, p Piece) (_ none, err error) {
 	}
 	a := s.restoreBuffer.groups[p.Group]
 	if a == nil {
-		a = &restoredGroup{last: message.EntryID{Term: p.Term, Index: p.Index}, loader: kv.NewLoader(p.Group, s.memory, rand.Uint64())}
+		a = &restoredGroup{loader: kv.NewLoader(p.Group, s.memory, rand.Uint64())}
 		s.restoreBuffer.groups[p.Group] = a
 	}
 	err = a.load(p)
