@@ -3,9 +3,12 @@ package e2e
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/tallyhoe/verdict/internal/lab/local"
@@ -363,4 +366,46 @@ func TestARepairChangesNothingThatIsSettled(t *testing.T) {
 	}
 	same(t, c.served("POOL", "{1b}"), []any{2, 2, 0})
 	same(t, c.served("POOL", "{30}"), []any{2, 0, 0})
+}
+
+// The first run was interrupted, and the node finished it alone.
+func TestALossyRecoveryThatIsRunAgainRepairsCarts(t *testing.T) {
+	t.Parallel()
+	o := operate(t, local.Config{Nodes: 1, Groups: 4})
+	cart := writeTornCarts(dial(t, o.Node("n1").Addr), func(c tornCart) bool { return c.kept == [4]int{2, 3, 3, 0} })[0]
+	exitsWith(t, "Cart "+cart.name+" MAY BE HALF SOLD", "recover", "--yes", "--accept-data-loss", "--addr", o.Node("n1").Addr)
+}
+
+func TestARestoreThatInitFinishesRepairsCarts(t *testing.T) {
+	heavy(t)
+	t.Parallel()
+	o, path := operate(t, local.Config{Nodes: 1, Groups: 4}), filepath.Join(t.TempDir(), "backup")
+	cart := writeTornCarts(dial(t, o.Node("n1").Addr), func(c tornCart) bool { return c.kept == [4]int{2, 3, 3, 0} })[0]
+	o.run("backup", path)
+	o.Close()
+
+	nodes := []loneNode{newLoneNode(t), newLoneNode(t), newLoneNode(t)}
+	var peers, folders []string
+	var stopped []func() error
+	for i, n := range nodes {
+		cmd := exec.CommandContext(bounded(t), binary(t), n.args("--name", fmt.Sprint("n", i))...)
+		must(t, cmd.Start())
+		stopped = append(stopped, sync.OnceValue(cmd.Wait))
+		t.Cleanup(func() { stopped[i]() })
+		eventually(t, "the node listens", func() bool {
+			out, _ := exec.Command(binary(t), "status", "--addr", n.addr).CombinedOutput()
+			return strings.Contains(string(out), "no cluster yet")
+		})
+		peers = append(peers, n.peer)
+		folders = append(folders, regexp.MustCompile(`"folder":"\w+"`).FindString(textOf(t, filepath.Join(n.data, "identity"))))
+	}
+	last := slices.Index(folders, slices.Max(folders)) // the restore is abandoned only if the first fails
+	to := []string{"--addr", nodes[(last+1)%3].addr, "--nodes", strings.Join(peers, ",")}
+	snapshots := filepath.Join(nodes[last].data, "snapshots")
+	must(t, os.Rename(snapshots, snapshots+".away"))
+	exitsWith(t, "run init again", append([]string{"restore", path}, to...)...)
+	stopped[last]()
+	must(t, os.Rename(snapshots+".away", snapshots))
+	nodes[last].start(t, "--name", fmt.Sprint("n", last))
+	exitsWith(t, "Cart "+cart.name+" MAY BE HALF SOLD", append([]string{"init"}, to...)...)
 }

@@ -44,8 +44,12 @@ A name that you choose as well can be in the nodes' settings from the start.`,
 		if err := r.admin(cmd.Context(), "init", req, &m); err != nil {
 			return err
 		}
+		var unrepaired error
+		if !m.IDsExpiredUntil.IsZero() { // it has finished a restore
+			unrepaired = r.repairCartsAfter(cmd, r.timeout, m.Cluster, len(m.Groups))
+		}
 		if r.json {
-			return printJSON(cmd.OutOrStdout(), m)
+			return errors.Join(printJSON(cmd.OutOrStdout(), m), unrepaired)
 		}
 		if m.Already {
 			fmt.Fprintf(cmd.OutOrStdout(), "cluster %s is founded already\n", req.Cluster)
@@ -55,7 +59,7 @@ A name that you choose as well can be in the nodes' settings from the start.`,
 		if !m.IDsExpiredUntil.IsZero() {
 			printExpiredUntil(cmd.OutOrStdout(), m.IDsExpiredUntil)
 		}
-		return nil
+		return unrepaired
 	}
 	root.AddCommand(cmd)
 }

@@ -82,6 +82,9 @@ It is refused unless this machine's clock and those of the nodes agree within a 
 		req.Timeout = (r.timeout - r.timeout/10).Milliseconds() // the rest is for the answer
 		var recoveries []server.Recovery
 		if err := r.admin(cmd.Context(), "recover", req, &recoveries); err != nil {
+			if req.Yes && req.AcceptDataLoss && strings.Contains(err.Error(), "every group is healthy") { // the node may have finished a run that was interrupted
+				err = errors.Join(err, r.repairCartsAfter(cmd, max(r.timeout/4, 10*time.Second), "", 0))
+			}
 			return err
 		}
 		printRecoveries(cmd.OutOrStdout(), recoveries, r.json)

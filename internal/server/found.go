@@ -186,7 +186,11 @@ func (f *founder) confirmFounding(ctx context.Context, c *FoundingPlan, nodes []
 		if until := c.IDsExpiredUntil(); time.Now().Before(until) {
 			taken += ". Writes with request IDs get EXPIRED until " + until.Format(time.RFC3339)
 		}
-		return nil, fmt.Errorf("%s. That founding is finished, so nothing is left to do; give '--cluster %s' to every node that has --join", taken, m.Cluster)
+		left := "nothing is left to do"
+		if c.Restored != 0 {
+			left += ", but for 'verdict repair-carts' if its restore was interrupted"
+		}
+		return nil, fmt.Errorf("%s. That founding is finished, so %s; give '--cluster %s' to every node that has --join", taken, left, m.Cluster)
 	}
 	return m, nil
 }

@@ -36,7 +36,11 @@ func restore(ctx context.Context, ask Ask, h Header, req server.InitRequest, rea
 	if err := uploadAll(ctx, ask, c, read, progress); err != nil {
 		return nil, fmt.Errorf("nothing was restored: %w", err)
 	}
-	return c, ask(ctx, "", "restore-found", c, new(cluster.Map))
+	err := ask(ctx, "", "restore-found", c, new(cluster.Map))
+	if err != nil && ctx.Err() != nil {
+		err = fmt.Errorf("the nodes may finish the restore by themselves; once every group serves, run 'verdict repair-carts': %w", err)
+	}
+	return c, err
 }
 
 type groupReader func(cluster.GroupID) (io.ReaderAt, error)
