@@ -102,6 +102,7 @@ type Node struct {
 	timeout  atomic.Int64 // see electionTimeout
 	retiring atomic.Bool
 	fetches  atomic.Int32 // see [world.World.Fetches]
+	large    atomic.Int32 // see [world.World.LargeWrites]
 	restEnds atomic.Int64
 	heavy    *quota.Pool
 	feeds    feed.Budget

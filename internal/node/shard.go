@@ -88,7 +88,7 @@ func newShard(n *Node, index int, settings world.Settings, groups []cluster.Grou
 	s.task.KeepThreadWhileBusy()
 	s.world = &world.World{
 		Settings: settings, Now: world.Now{Boot: uptime.Boot()},
-		Health: new(health.Monitor), Disk: &s.disk, Memory: n.cfg.Memory, Log: n.cfg.Logger, Fetches: &n.fetches, RestEnds: &n.restEnds, Feeds: &n.feeds, Heavy: n.heavy,
+		Health: new(health.Monitor), Disk: &s.disk, Memory: n.cfg.Memory, Log: n.cfg.Logger, Fetches: &n.fetches, LargeWrites: &n.large, RestEnds: &n.restEnds, Feeds: &n.feeds, Heavy: n.heavy,
 		Go: func(work func()) world.Task { return n.startTask(s.task, work) }, Buffer: heap.Buffer,
 		Lanes: s.backlog, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}

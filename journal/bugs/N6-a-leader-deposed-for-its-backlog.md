@@ -4,7 +4,9 @@
 
 **Also known as** K16 and history-6. A model that checked records of clients' requests sent 192 writes of 1 MiB over links of 100 Mbit/s, with queues of 400 ms. In both runs, small writes had verdicts up to 9.7 s after an election, nodes said `unknown` with no cut, and keys expired 5 to 8 s late. The test shows only the needless change of leader.
 
-**Partly mended, and still open.** The late verdicts ended with [journal 104](../104-a-backlog-in-time.md), but for the time that one credit needs to cross a link.
+**The outage is mended:** see [history-6](history-6-a-burst-on-narrow-links.md). One needless change of leader can remain, and the test shows that.
+
+**Earlier work.** The late verdicts ended with [journal 104](../104-a-backlog-in-time.md), but for the time that one credit needs to cross a link.
 `EXPIRED` ended with [journal 156](../156-a-backlog-that-would-expire.md), which also says why the shared queue stays. [Journal 188](../188-which-elections-gain.md) ends most needless copies of a backlog.
 
 **How it showed.** In the simulator, a group was sent 60 kB of writes a second for ten seconds, over lanes that carry 50. Nothing failed, yet leaders kept changing.

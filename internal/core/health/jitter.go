@@ -47,11 +47,11 @@ func (g *recentGap) value(trip time.Duration) time.Duration { return max(g.wait-
 // reviewGaps returns the longest gap that is to be waited out now.
 //
 // The gaps of a fault must not count, or each fault would slow the detection of the next.
-// So a gap is learnt only once it is clear that no fault has begun.
+// So a gap is learnt only once it is clear that no fault has begun. Those of a congestion end with it.
 func (m *Monitor) reviewGaps() (longest time.Duration) {
 	for _, p := range m.peers {
 		switch gap := p.gap.value(p.least.value()); {
-		case m.faulty(p):
+		case m.faulty(p) || m.Stretch() > 0:
 			p.gap = recentGap{}
 		case m.now-p.gap.began >= provisionalFor:
 			m.jitter.learn(gap, m.now)

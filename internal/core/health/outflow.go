@@ -65,7 +65,7 @@ func (m *Monitor) sampleLane(p *peer) {
 	if !o.queued || rate > 0 || p.silent {
 		o.still = 0
 	}
-	o.stuck = o.still >= stuckAfter+stuckTrips*p.least.value()
+	o.stuck = o.still >= stuckAfter+stuckTrips*p.least.value()+m.Stretch()
 	if o.stuck {
 		p.data.stuckUntil = m.now + m.ceiling/2
 		p.pingNow = true
@@ -91,4 +91,13 @@ func (m *Monitor) Congested(node cluster.NodeID) bool {
 	}
 	o, limit := &p.outflow, m.ceiling/4+p.least.value()
 	return o.queued && float64(o.taken-o.left) > o.rate*limit.Seconds()
+}
+
+// Carries returns how many bytes the data lane to node has lately delivered in a round trip and so much more time.
+func (m *Monitor) Carries(node cluster.NodeID, more time.Duration) int {
+	p := m.peer(node)
+	if p == nil {
+		return int(m.bestRate * more.Seconds())
+	}
+	return int(p.outflow.rate * (p.baseTrip + more).Seconds())
 }

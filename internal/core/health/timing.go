@@ -24,6 +24,11 @@ const (
 	jitterStep     = 40 * time.Millisecond
 	jitterHalfLife = 90 * time.Second
 
+	// See congestion. TCP needs about so many round trips for a segment that is lost twice.
+	repairTrips        = 6
+	longestRepair      = 5 * time.Second
+	congestionHalfLife = 2 * time.Second
+
 	// See slowness.
 	lagLasts      = time.Second // at a slowness of 1; at 4, a quarter of that
 	leastPeriod   = 75 * time.Millisecond

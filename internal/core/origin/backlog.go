@@ -98,7 +98,7 @@ func (ws *writes) cancelIfDue(p *proposal) {
 		return
 	}
 	kind := p.req.Write.Kind()
-	mustWait := ws.credit.spent(ws.w.Now.Running) || ws.inFlight+overhead+int(p.room) >= window
+	mustWait := ws.credit.spent(ws.w.Now.Running) || ws.inFlight+overhead+int(p.room) >= window || ws.waitsForLanes(p.req)
 	if mustWait && (kind == command.Txn || kind == command.General || kind == command.Multi) {
 		ws.w.Mark("write.backlog-cancelled")
 		p.cancelled, p.room = true, 0 // if an earlier attempt has committed, its response is fetched

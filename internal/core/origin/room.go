@@ -11,20 +11,24 @@ import (
 // A roomQueue holds the writes that wait for room for their responses. Those that name
 // megabytes fit in the window only a few at a time, and would delay all behind them by
 // many rounds. Here other sources' writes pass them. A source's own stay in order.
+// Large writes wait here likewise, for room in the lanes.
 type roomQueue struct {
 	named   int // bytes, by the undecided writes in the queue of proposals
 	waiting []*request.Request
 	sources map[int64]int // how many of those each has
 }
 
-func (q *roomQueue) fits(req *request.Request) bool { return req.ResponseRoom == 0 || q.named < window }
+func (ws *writes) fits(req *request.Request) bool {
+	return (req.ResponseRoom == 0 || ws.room.named < window) && !ws.waitsForLanes(req)
+}
 
-func (q *roomQueue) ready() bool { return len(q.waiting) > 0 && q.fits(q.waiting[0]) }
+func (ws *writes) nextFits() bool { return len(ws.room.waiting) > 0 && ws.fits(ws.room.waiting[0]) }
 
 // holds reports whether req has to wait, and if so keeps it.
-func (q *roomQueue) holds(req *request.Request) bool {
-	mayPass := len(q.waiting) == 0 || req.ResponseRoom == 0 && q.sources[req.Source] == 0
-	if req.Kind != request.Write || mayPass && q.fits(req) {
+func (ws *writes) holds(req *request.Request) bool {
+	q := &ws.room
+	mayPass := len(q.waiting) == 0 || q.sources[req.Source] == 0 && !large(req) && (req.ResponseRoom == 0 || q.largeIsNext())
+	if req.Kind != request.Write || mayPass && ws.fits(req) {
 		return false
 	}
 	if len(q.waiting) == 0 {
@@ -56,7 +60,7 @@ func (q *roomQueue) forget(req *request.Request) {
 
 // proposeWaiting proposes the writes for which there is room now.
 func (ws *writes) proposeWaiting() {
-	for q := &ws.room; q.ready(); {
+	for q := &ws.room; ws.nextFits(); {
 		req := q.waiting[0]
 		q.waiting[0], q.waiting = nil, q.waiting[1:]
 		q.forget(req)

@@ -47,7 +47,7 @@ func (ps *peerSet) noteLaggards(now time.Duration, last uint64) {
 }
 
 func (ps *peerSet) active(id cluster.ReplicaID) bool {
-	return id == ps.id || ps.w.Since(ps.of(id).heard) < ps.w.ElectionTimeout
+	return id == ps.id || ps.w.Since(ps.of(id).heard) < ps.w.Patience()
 }
 
 // healthy reports whether the leader can count on member id.

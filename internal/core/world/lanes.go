@@ -1,6 +1,8 @@
 package world
 
 import (
+	"time"
+
 	"github.com/tallyhoe/verdict/internal/core/message"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
@@ -24,6 +26,18 @@ func (w *World) Backlog(route message.Route, lane message.Lane) Backlog {
 	}
 	m := message.Message{Route: route}
 	return w.Lanes(m.NextHop(w.Self), lane)
+}
+
+// Patience returns for how long a member may go unheard before it counts as out of reach.
+func (w *World) Patience() time.Duration { return w.ElectionTimeout + w.Health.Stretch() }
+
+// leastQueue is what a lane may hold before it has shown its speed.
+const leastQueue = 256 << 10
+
+// Queues reports whether a message to node, and its answer, would wait in the data lanes for longer than limit.
+func (w *World) Queues(node cluster.NodeID, limit time.Duration) bool {
+	return w.Health.QueueTime(node) > limit+w.Health.Lag(node) ||
+		w.Backlog(message.Direct(node), message.Data).Waiting > leastQueue+w.Health.Carries(node, limit)
 }
 
 // MayBypass reports whether a message would leave much sooner in the bulk lane than in the data lane.

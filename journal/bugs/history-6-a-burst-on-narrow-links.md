@@ -1,0 +1,49 @@
+# history-6. One burst of large writes on narrow links stopped service
+
+**Found by** a model that checked records of clients' requests against the promises. It is also K16, and was the worst part of [N6](N6-a-leader-deposed-for-its-backlog.md).
+
+**How it showed.** Three nodes on links of 100 Mbit/s, with queues of 400 ms, were sent 192 writes of 1 MiB. Nothing failed. Yet there were about 200 elections, nodes said `unknown`, and small writes had their verdicts up to 9.7 s late.
+
+## Cause
+
+Earlier entries blamed the nodes' own traffic for the deep queue. **That was wrong.** We logged each lane four times a second:
+
+1. The queue is the *clients'*. Their uploads fill it within a second, and keep it full for five. Round trips between nodes grow to between 0.4 and 2 s, while their lanes carry only a few hundred kB a second. Afterwards, with only the nodes' traffic, a round trip takes about 50 ms.
+2. The full queue drops packets. Until TCP has repaired a loss, a control lane delivers nothing, for up to 1.7 s.
+3. Every leader steps down after 200 ms of that ("too few voters answer"), and origins call themselves cut off after 500 ms. Nearly all elections came from those five seconds.
+4. Each group's credit lets one write of any size go. With 64 groups, 17 MB waited in one lane, and every small write behind that. Each election sent them again.
+
+## Fix
+
+**A congestion stretches the waits** (`health/congestion.go`). Round trips grow before the first loss. If they have grown to most neighbours, a node waits six times that growth, and at most 5 s, before it takes anyone for silent.
+That holds for leaders, followers, origins, the choice of a relay and the transport's redialling. Meanwhile no node is demoted for its link. Only answers count, so a cut alone stretches nothing, and one slow node is replaced as before.
+
+**A large write waits at its origin while its lanes have a queue** (`origin/large.go`). The bound on a lane's unacknowledged bytes is what it has lately delivered in a round trip and a quarter of an election timeout.
+A lane is never left idle for that. Other connections' small writes pass. The oldest large write goes first, and one at a time may always go.
+
+No message changed, so peers of d0d74786 notice nothing.
+
+## Designs, in the order tried
+
+The finder's script, on four cores. Each row is one run, unless it has two figures.
+
+| | Elections | Late verdicts | `unknown` from nodes | Large writes committed | Calls that waited 2 s |
+|---|--:|--:|--:|--:|--:|
+| Unchanged | about 190 | 143 | 35 | 125 | 2,433 |
+| Stretched waits. The long gaps were learnt as jitter, so nodes seemed slow, and the balancer moved their groups. | 19 | 38 | 0 | 184 | 2,583 |
+| Those gaps are not learnt | 0 | 0 | 0 | 192 | 2,161 |
+| Large writes wait too. The stretch faded during a gap, and a silent peer's lane took any amount. | about 45 | 17 | 0 | 155 | 681 |
+| **The stretch ends only when answers are quick again** | 0, 0 | 0, 0 | 0, 0 | 192, 192 | 386, 126 |
+
+- A stretch that only faded with time also failed five of the simulator's seeds: a cut just after a slow spell was noticed late.
+- Excusing a delay that has grown without a gap, while the lane is full, was meant for N6's test. It did not pass that, and failed TestABusyNodeWhoseLinksBecomeLongIsSlow.
+- Pacing the lanes' sockets below the link's rate was not built. By cause 1, it would only have given the clients more of the queue.
+
+## Cost
+
+A real failure during a congestion is noticed later, by up to 5 s, unless the process closes its connections. The same holds for a while after all links have become longer: a node takes a second to get used to each millisecond.
+A large `FAILFAST` write that waits for a lane for half a timeout is refused.
+
+**What is left.** While the uploads fill the link, a round trip takes a second, and a write needs several. The proxy and the Go client then time out, and say `unknown`: 6 and 33 times in those two runs, against 169.
+
+**Tests.** TestLossesInAFullQueueDeposeNoLeader and TestSmallWritesPassABurstOfLargeOnes fail without the fix. TestACutIsNoticedWhileQueuesAreFull and TestACutIsNoticedAsSoonAsEverOnceQueuesAreEmpty bound the cost.
