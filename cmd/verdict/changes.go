@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -12,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 	"unicode/utf8"
 
@@ -56,12 +58,11 @@ A key or value that is not UTF-8 comes as "key_base64" or "value_base64".`,
 			return err
 		}
 		r.cluster, e.remote = found, r
-		c, err := r.dial(cmd.Context())
-		if err != nil {
+		if err := e.connect(cmd.Context()); err != nil {
 			return err
 		}
-		defer c.Close()
-		e.client, e.log = c, cmd.ErrOrStderr()
+		defer func() { e.client.Load().Close() }()
+		e.log = cmd.ErrOrStderr()
 		return e.run(cmd.Context(), cmd.OutOrStdout())
 	}
 	root.AddCommand(cmd)
@@ -71,7 +72,8 @@ A key or value that is not UTF-8 comes as "key_base64" or "value_base64".`,
 type exporter struct {
 	remote  *remote
 	looking sync.Mutex // held by the one group that looks for the cluster
-	client  *client.Client
+	client  atomic.Pointer[client.Client]
+	keys    client.Options // with which it was made
 	path    string
 	out     *lineOutput
 	log     io.Writer
@@ -141,7 +143,7 @@ func (e *exporter) run(ctx context.Context, out io.Writer) error {
 }
 
 func (e *exporter) load() error {
-	e.state.Cursors = make([]string, e.client.Groups())
+	e.state.Cursors = make([]string, e.client.Load().Groups())
 	text, err := textfile.Read(e.path)
 	if errors.Is(err, os.ErrNotExist) || err == nil && len(bytes.TrimSpace(text)) == 0 {
 		return nil
@@ -180,36 +182,57 @@ func (e *exporter) save(cursors []string, running bool) error {
 	return nil
 }
 
+// connect makes the client, or a new one if the files have another secret or authority by now.
+func (e *exporter) connect(ctx context.Context) error {
+	o, err := e.remote.options()
+	if err != nil {
+		return err
+	}
+	old := e.client.Load()
+	if old != nil && o.Password == e.keys.Password && (o.TLS == nil || o.TLS.RootCAs.Equal(e.keys.TLS.RootCAs)) {
+		return nil
+	}
+	c, err := client.Dial(ctx, e.remote.addrs, o)
+	if err != nil {
+		return err
+	}
+	e.keys = o
+	if e.client.Store(c); old != nil {
+		old.Close()
+	}
+	return nil
+}
+
 // follow prints one group's changes, and returns why it has stopped.
 func (e *exporter) follow(ctx context.Context, g int, cursor string) (err error) {
-	scope := e.client.WholeGroup(g)
+	scope := e.client.Load().WholeGroup(g)
 	var ahead map[string]uint64
 	outdated := func(c client.Change) bool { return c.Version < ahead[c.Key] }
-	for {
+	for ctx.Err() == nil {
 		if cursor == "" {
 			cursor, ahead, err = e.list(ctx, g, scope)
-			if err != nil {
+			if errors.Is(err, client.ErrClosed) {
+				continue
+			} else if err != nil {
 				return err
 			}
 		}
-		for page, failure := range e.client.Changes(ctx, scope, cursor) {
+		for page, failure := range e.client.Load().Changes(ctx, scope, cursor) {
 			switch {
+			case errors.Is(failure, client.ErrClosed): // connect has made another
 			case errors.Is(failure, client.ErrTrimmed):
-				err = e.print(g, "", client.Change{Kind: "trimmed"})
+				cursor, err = "", e.print(g, "", client.Change{Kind: "trimmed"})
 			case failure != nil:
 				err = e.endure(ctx, g, failure)
 			default:
-				err = e.print(g, page.Cursor, slices.DeleteFunc(e.matching(page), outdated)...)
+				cursor, err = page.Cursor, e.print(g, page.Cursor, slices.DeleteFunc(e.matching(page), outdated)...)
 			}
 			if err != nil {
 				return err
 			}
 		}
-		cursor = ""
-		if ctx.Err() != nil {
-			return ctx.Err()
-		}
 	}
+	return ctx.Err()
 }
 
 // list prints one group's keys, and returns the cursor that goes with them. That is the first
@@ -220,7 +243,7 @@ func (e *exporter) list(ctx context.Context, g int, scope client.Scope) (cursor 
 	}
 	ahead = map[string]uint64{}
 	var reached uint64 // a version that was given out before the cursor
-	for page, err := range e.client.List(ctx, scope) {
+	for page, err := range e.client.Load().List(ctx, scope) {
 		if err != nil {
 			if err := e.endure(ctx, g, err); err != nil {
 				return "", nil, err
@@ -248,13 +271,19 @@ func (e *exporter) list(ctx context.Context, g int, scope client.Scope) (cursor 
 // endure reports a read that has failed, and returns an error if another try would fail too.
 func (e *exporter) endure(ctx context.Context, g int, failure error) error {
 	code, _, _ := strings.Cut(failure.Error(), " ")
-	if ctx.Err() != nil || slices.Contains([]string{"ERR", "NOAUTH", "NOPERM", "WRONGPASS"}, code) {
+	if ctx.Err() != nil || errors.Is(failure, client.ErrClosed) || slices.Contains([]string{"ERR", "NOAUTH", "NOPERM", "WRONGPASS"}, code) {
 		return fmt.Errorf("group %d: %w", g, failure)
 	}
 	if e.looking.TryLock() {
 		defer e.looking.Unlock()
-		if _, err := e.remote.findCluster(ctx); errors.Is(err, engine.ErrOtherCluster) {
+		_, err := e.remote.findCluster(ctx)
+		switch refusal, _ := errors.AsType[client.ServerError](err); {
+		case errors.Is(err, engine.ErrOtherCluster):
 			return fmt.Errorf("the cluster is gone; if it has been restored, run this command again: %w", err)
+		case refusal.Code() == "WRONGPASS":
+			return err
+		case err == nil:
+			failure = cmp.Or(e.connect(ctx), failure)
 		}
 	}
 	e.mu.Lock()
