@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/tallyhoe/verdict/internal/lab/local"
 	"github.com/tallyhoe/verdict/internal/server/redisimport"
@@ -144,4 +145,20 @@ func TestAnImportKeepsRedisPasswordOutOfTheProcessList(t *testing.T) {
 	must(t, err)
 	defer c.Close()
 	same(t, strings.Contains(textOf(t, "/proc", fmt.Sprint(cmd.Process.Pid), "cmdline"), "sesame"), false)
+}
+
+// The keys fit, but not beside all of their outcomes.
+func TestAnImportWaitsForRoomForItsOutcomes(t *testing.T) {
+	heavy(t)
+	t.Parallel()
+	addr, _ := stockRedis(t, 5000, 1)
+	c := startCluster(t, local.Config{Nodes: 1, Groups: 1, Retention: 20 * time.Second, ServeFlags: []string{"--memory-limit", "1MiB"}})
+	filler := dial(t, c.Addrs()[0])
+	filler.store("filler", strings.Repeat("v", 100_000))
+	eventually(t, "outcomes have no room", func() bool {
+		return strings.Contains(fmt.Sprintf("%.20s", filler.do("REQ", newID(), "SET", "filler", "", "NX", "GET")), "no-room")
+	})
+	if said := mustRun(t, "import", "redis://"+addr, "--addr", c.Addrs()[0]); !strings.Contains(said, "5000 keys copied") {
+		t.Error(said)
+	}
 }

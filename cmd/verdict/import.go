@@ -14,6 +14,7 @@ import (
 
 	"github.com/tallyhoe/verdict/client"
 	"github.com/tallyhoe/verdict/internal/server/redisimport"
+	"github.com/tallyhoe/verdict/internal/sys/sleep"
 	"github.com/tallyhoe/verdict/internal/sys/textfile"
 )
 
@@ -65,7 +66,20 @@ A key that Verdict has already is kept, so the command can be run again after a 
 				}
 			}
 			notes.Do(func() { fmt.Fprintf(cmd.ErrOrStderr(), "%d keys copied\n", counts.Copied) })
-			return counts.store(c, keys, *replace)
+			for {
+				began := time.Now()
+				left, err := counts.store(c, keys, *replace)
+				if err != nil || len(left) == 0 {
+					return err
+				}
+				notes.Do(func() {
+					fmt.Fprintf(cmd.ErrOrStderr(), "%d keys copied; waiting until their outcomes expire, which takes up to the retention period\n", counts.Copied)
+				})
+				if sleep.For(cmd.Context(), time.Second); cmd.Context().Err() != nil {
+					return cmd.Context().Err()
+				}
+				keys = aged(left, time.Since(began))
+			}
 		})
 		if r.json {
 			printJSON(out, counts)
@@ -107,8 +121,18 @@ func redisPassword(file string) (string, error) {
 	return strings.TrimRight(string(text), "\r\n"), nil
 }
 
-// store writes keys all at once, and counts the outcomes.
-func (n *importCounts) store(c *client.Client, keys []redisimport.Key, replace bool) error {
+// aged shortens the keys' times to live.
+func aged(keys []redisimport.Key, by time.Duration) []redisimport.Key {
+	for i, key := range keys {
+		if key.TTL > 0 {
+			keys[i].TTL = max(key.TTL-by, time.Millisecond)
+		}
+	}
+	return keys
+}
+
+// store writes keys all at once, and counts the outcomes. It returns the keys for whose outcomes there was no room.
+func (n *importCounts) store(c *client.Client, keys []redisimport.Key, replace bool) (left []redisimport.Key, err error) {
 	outcomes := make([]client.Outcome, len(keys))
 	var open sync.WaitGroup
 	var write client.Command
@@ -133,11 +157,13 @@ func (n *importCounts) store(c *client.Client, keys []redisimport.Key, replace b
 			n.Copied++
 		case o.Status == client.Committed && o.Err == nil:
 			n.Present++
+		case o.Status == client.NotApplied && o.Reason == client.NoRoom:
+			left = append(left, keys[i])
 		default:
-			return fmt.Errorf("the import is unfinished, so run it again: the write of %q was %v", keys[i].Name, o)
+			return nil, fmt.Errorf("the import is unfinished, so run it again: the write of %q was %v", keys[i].Name, o)
 		}
 	}
-	return nil
+	return left, nil
 }
 
 // newNotes paces the progress lines of a long command. A short one prints none.
