@@ -60,10 +60,8 @@ const maxUnindexed = 16
 const maxReusedEffects = 1 << 10
 
 func (d *draft) reset(view kv.View) {
-	if len(d.states) > 0 || cap(d.effects) > maxReusedEffects {
-		clear(d.states)
-		d.states, d.index, d.searched, d.creations, d.created = d.states[:0], nil, 0, nil, nil
-	}
+	clear(d.states)
+	d.states, d.index, d.searched, d.creations, d.created = d.states[:0], nil, 0, nil, nil
 	if cap(d.effects) > maxReusedEffects {
 		d.effects, d.states, d.heldChanges, d.heldByPool = nil, nil, nil, nil
 	}

@@ -27,3 +27,17 @@ func TestUndoRestoresWhatWasBefore(t *testing.T) {
 		}
 	}
 }
+
+func TestAWriteThatIsUndoneLeavesNoKeysBehind(t *testing.T) {
+	var tx Tx
+	state := kv.New(0, kv.Heap, 1)
+	tx.begin(state, 0)
+	for i := range 4 * maxUnindexed {
+		tx.Put(fmt.Append(nil, i), kv.Key{})
+		tx.Get(nil)
+	}
+	tx.undo(0)
+	if tx.begin(state, 0); len(tx.index) > 0 {
+		t.Errorf("the next write begins with the names of %d keys", len(tx.index))
+	}
+}
