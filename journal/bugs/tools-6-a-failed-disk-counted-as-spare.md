@@ -1,9 +1,5 @@
 # tools-6. A voter with a failed disk counted as spare
 
-**Expected to fail:** TestAVoterWhoseDiskIsDeadIsNotHealthyInAQuietGroup.
-
-**Partly mended.** In that test, a voter whose disk has stored nothing for 10 s still counts, because its group is quiet.
-
 **Found by** a model that tested the operator's tools.
 
 **How it showed.** `verdict_group_spare_voters` stayed 1, so its alert could not fire. The next failure stopped the groups.
@@ -12,6 +8,6 @@
 
 **Fix.** It shares `Report.Healthy` with `status`.
 
-**Cost.** A voter counts until it lacks 256 entries, which in an idle group takes minutes. `VerdictDiskTrouble` fires sooner.
+That was not enough. A voter counted until it lacked 256 entries, which in a quiet group takes minutes, also for `status` and `can-stop`. Now it no longer counts once it has lacked entries, and stored none, for ten election timeouts.
 
-**Tests.** TestAVoterThatDoesNotKeepUpIsNotSpare.
+**Tests.** TestAVoterThatDoesNotKeepUpIsNotSpare, TestAVoterWhoseDiskIsDeadIsNotHealthyInAQuietGroup.

@@ -8,7 +8,7 @@ const maxHealthyLag = 256
 // Healthy returns the nodes of the members that a leader can count on, its own included.
 func (r Report) Healthy() (nodes []cluster.NodeID) {
 	for _, p := range r.Peers {
-		keepsUp := p.Active && p.Trusted && p.Match > 0 && p.Match+maxHealthyLag >= r.Commit
+		keepsUp := p.Active && p.Trusted && !p.Stuck && p.Match > 0 && p.Match+maxHealthyLag >= r.Commit
 		if p.Replica == r.Replica || keepsUp {
 			nodes = append(nodes, p.Node)
 		}

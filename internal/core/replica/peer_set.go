@@ -42,6 +42,10 @@ func (ps *peerSet) noteLaggards(now time.Duration, last uint64) {
 		if p.match < ps.appended {
 			p.lagged = now
 		}
+		p.stood++
+		if p.match >= ps.appended || p.match != p.noted {
+			p.stood, p.noted = 0, p.match
+		}
 	}
 	ps.appended = last
 }

@@ -138,7 +138,7 @@ func TestReadsGoOnWhileMostDisksHaveNoRoom(t *testing.T) {
 }
 
 func TestAVoterWhoseDiskIsDeadIsNotHealthyInAQuietGroup(t *testing.T) {
-	tellTimes(mark.OpenBug(t, "tools-6", "only two voters count"), 1, 3, func(s *stage) {
+	tellTimes(t, 1, 3, func(s *stage) {
 		s.a.diskStalled = true
 		s.commit(s.leader)
 		s.pass(50 * timeout)
