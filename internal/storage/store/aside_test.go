@@ -89,6 +89,17 @@ func TestWhatCouldNotBeReadComesBackAtALaterStart(t *testing.T) {
 	})
 }
 
+func TestAFileSystemMayReportDamageToItsOwnRecords(t *testing.T) {
+	for _, errno := range []syscall.Errno{117, syscall.EBADMSG} {
+		eachUnreadable(t, func(t *testing.T, mem *crashfs.FS, suffix string, _ disk.State) {
+			failReads(mem, suffix, errno)
+			if _, replicas := open(t, mem); !replicas[0].State.Blank {
+				t.Errorf("%v: got %+v", errno, replicas[0].State)
+			}
+		})
+	}
+}
+
 func TestABadSectorMayBeReportedAsNoData(t *testing.T) {
 	eachUnreadable(t, func(t *testing.T, mem *crashfs.FS, suffix string, _ disk.State) {
 		failReads(mem, suffix, syscall.ENODATA)

@@ -175,11 +175,21 @@ func (d *draft) owner() owner { return owner{d.meta.Group, d.meta.Replica} }
 func (d *draft) saveWhole() error {
 	snapshotSet := d.store.snapshotSet
 	name := snapshotSet.newDraft()
-	chain, err := d.writeFile(name)
+	create := d.store.fs.Create
+	if d.succeeds() {
+		create = d.store.createPatiently
+	}
+	chain, err := d.writeFile(name, create)
 	err = abortIfNoRoom(err)
 	if err == nil {
 		err = d.install(chain, func() error {
-			return snapshotSet.unlink(snapshotSet.path(d.owner()), func(path string) error { return abortIfNoRoom(snapshotSet.fs.Rename(name, path)) })
+			return snapshotSet.unlink(snapshotSet.path(d.owner()), func(path string) error {
+				rename := func() error { return snapshotSet.fs.Rename(name, path) }
+				if d.succeeds() {
+					return d.store.whenRoom(rename)
+				}
+				return abortIfNoRoom(rename())
+			})
 		})
 	}
 	if err != nil {
@@ -199,12 +209,16 @@ func abortIfNoRoom(err error) error {
 // succeeds reports whether the draft is of a recovery, whose node has ended the replica that the log still has.
 // If that fails, the log must not change until a start has loaded the replica again.
 func (d *draft) succeeds() bool {
-	old := (*d.store.snapshotSet.heads.Load())[d.meta.Group].State
+	heads := d.store.snapshotSet.heads.Load()
+	if heads == nil { // the log has yet to start
+		return false
+	}
+	old := (*heads)[d.meta.Group].State
 	return old.Replica != 0 && old.Replica < d.meta.Replica && !old.Removed
 }
 
-func (d *draft) writeFile(name string) (chain snapshot.Chain, err error) {
-	file, err := d.store.fs.Create(name)
+func (d *draft) writeFile(name string, create func(string) (vfs.File, error)) (chain snapshot.Chain, err error) {
+	file, err := create(name)
 	if err != nil {
 		return chain, err
 	}

@@ -33,7 +33,7 @@ func (r *recovery) cover(l *loaded) error {
 	meta.Term, meta.Index, meta.Members = played.Term, played.Index, played.Members
 	err := r.saveNow(meta, l.state, func(d *draft) error {
 		name := r.snapshotSet.newDraft()
-		chain, err := d.writeFile(name)
+		chain, err := d.writeFile(name, d.store.fs.Create)
 		if err == nil {
 			err = r.fs.Rename(name, r.snapshotSet.path(l.owner))
 		}

@@ -141,15 +141,6 @@ func TestADiskThatKeepsFillingLosesNothingAndNeverFails(t *testing.T) {
 	})
 }
 
-func TestARecoveryThatFindsNoRoomStopsTheLog(t *testing.T) {
-	mem, s, state := bootstrapped(t)
-	mem.SetCapacity(mem.Used())
-	if err := save(t, s, metaAt(7, 99, 5, 99)); !vfs.NoRoom(err) || !errors.Is(s.Trouble(never), ErrFailed) {
-		t.Fatalf("the snapshot ended with %v, and the trouble is %v", err, s.Trouble(never))
-	}
-	expect(t, afterPowerLoss(t, mem), state, "1/9 1 1 1")
-}
-
 // ownVolume gives one folder a volume of its own, with so many bytes free.
 type ownVolume struct {
 	vfs.FS

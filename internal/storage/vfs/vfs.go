@@ -67,8 +67,11 @@ var ErrLocked = errors.New("locked by another process")
 // Unreadable reports whether err says that the medium would not give the data, perhaps
 // for good, as opposed to something that an operator can put right, such as a permission.
 // Linux reports a bad sector as ENODATA when a read bypasses the page cache.
+// Its file systems report damage to their own records as EUCLEAN or EBADMSG.
 func Unreadable(err error) bool {
-	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.ENODATA)
+	const euclean = syscall.Errno(117) // only Linux has it
+	errno, _ := errors.AsType[syscall.Errno](err)
+	return errno == syscall.EIO || errno == syscall.ENODATA || errno == euclean || errno == syscall.EBADMSG
 }
 
 // NoRoom reports whether err says that the disk is full, or a quota is used up.

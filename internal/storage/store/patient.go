@@ -1,0 +1,54 @@
+package store
+
+import "github.com/tallyhoe/verdict/internal/storage/vfs"
+
+// This file has the steps that cannot be given up when the disk is full, and so wait for room.
+
+// whenRoom repeats a step for as long as it finds no room, if the store may wait.
+func (s *Store) whenRoom(step func() error) error {
+	err := step()
+	for vfs.NoRoom(err) && s.awaitRoom(err) {
+		if err = step(); err == nil {
+			s.noRoom.Store(nil)
+			s.notify()
+		}
+	}
+	return err
+}
+
+// patientFolders repeats a folder's sync. A file's is never repeated, since its failure may have dropped the data.
+// But changes of names are journaled: a file system that drops one refuses all later syncs, with another error.
+type patientFolders struct {
+	vfs.FS
+	store *Store
+}
+
+func (p patientFolders) SyncDir(dir string) error {
+	return p.store.whenRoom(func() error { return p.FS.SyncDir(dir) })
+}
+
+func (s *Store) createPatiently(name string) (vfs.File, error) {
+	f := patientFile{store: s}
+	err := s.whenRoom(func() (err error) {
+		f.File, err = s.fs.Create(name)
+		return err
+	})
+	return f, err
+}
+
+type patientFile struct {
+	vfs.File
+	store *Store
+}
+
+func (f patientFile) Allocate(size int64) error {
+	return f.store.whenRoom(func() error { return f.File.Allocate(size) })
+}
+
+func (f patientFile) WriteAt(p []byte, offset int64) (n int, err error) {
+	err = f.store.whenRoom(func() error {
+		n, err = f.File.WriteAt(p, offset)
+		return err
+	})
+	return n, err
+}
