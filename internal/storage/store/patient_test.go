@@ -26,6 +26,7 @@ func TestAStoreCarriesOnAfterAFoldersSyncFoundNoRoom(t *testing.T) {
 			t.Errorf("while the sync finds no room, the trouble is %v", trouble)
 		}
 		mem.SetHook(nil)
+		measured()
 		must(t, outcomeOf(t, w))
 		must(t, s.Trouble(never))
 		if index := afterPowerLoss(t, mem)[0].Snapshot.Index; index != 11 {
@@ -53,6 +54,7 @@ func TestARecoveryWaitsForRoom(t *testing.T) {
 		w.Commit()
 		measured()
 		mem.SetCapacity(1 << 40)
+		measured()
 		must(t, outcomeOf(t, w))
 		must(t, s.Trouble(never))
 		expect(t, afterPowerLoss(t, mem), disk.State{Replica: 99}, "5/99")
