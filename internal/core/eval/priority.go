@@ -33,7 +33,7 @@ func (e *Evaluator) priorityByEffects(view kv.View, w command.Write, byForm kv.P
 	watchesAbsent := func(x effect.Effect) bool { return x.Kind == effect.WatchAbsent }
 	small := len(effects) > 0 && len(reply.Body) <= command.SmallResponse && !e.tx.grows()
 	switch {
-	case (small || byForm == kv.Releases) && e.paysFor(len(reply.Body), effects):
+	case (!e.tx.grows() || byForm == kv.Releases) && e.paysFor(len(reply.Body), effects):
 		return kv.Releases
 	case small && w.Kind() == command.Watch && !slices.ContainsFunc(effects, watchesAbsent):
 		return kv.Confirms

@@ -15,6 +15,8 @@ func TestAReleaseKeepsNoLargerReplyThanItFrees(t *testing.T) {
 	g.do("SET map " + strings.Repeat("v", 10_000))
 	for lines, want := range map[string]kv.Priority{
 		"GETDEL map":                kv.Releases,
+		"GET map;DEL map":           kv.Releases,
+		"GET map;DEL hold":          kv.Ordinary,
 		"DEL hold;GETDEL map":       kv.Releases,
 		"DEL hold;SET map v XX":     kv.Releases,
 		"DEL hold;SET map v XX GET": kv.Confirms,
