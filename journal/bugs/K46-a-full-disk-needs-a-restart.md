@@ -1,12 +1,14 @@
 # K46. A full disk can fail the store until a restart
 
+**Expected to fail:** TestAStoreCarriesOnAfterAFoldersSyncFoundNoRoom.
+
 **Found by** a model that listed the failures which the journal and the documents already showed.
 
 **How it showed.** If the sync of a folder or the snapshot of a lossy recovery finds no room, the node stores nothing more, even once there is room. Nothing is lost. See [journal 91](../91-a-full-disk.md).
 
 **Cause.** After a failed sync, the store does not know which names are durable. In a lossy recovery, the node has already ended the old replica in memory.
 
-**Fix.** Both steps now wait for room, as the log does, and the node reports that it is full meanwhile. Repeating a folder's sync is as safe as the restart was, which also trusted a later sync. That file systems do not drop a change of names in silence is argued, not tried.
-A failed sync of a *file* still stops the store, whatever its cause, since its data may be gone.
+**Fix, for the recovery.** Its snapshot waits for room, as the log does, and the node reports that it is full meanwhile. TestARecoveryWaitsForRoom replaces TestARecoveryThatFindsNoRoomStopsTheLog, and like it cuts the power while there is no room.
 
-**Tests.** TestAStoreCarriesOnAfterAFoldersSyncFoundNoRoom and TestARecoveryWaitsForRoom. The latter replaces TestARecoveryThatFindsNoRoomStopsTheLog, and like it cuts the power while there is no room.
+**What failed, for the folder.** Repeating the sync until it succeeds was built, and passed the marked test. Two fault tests refused it, which demand that no failed sync is ever trusted again. They are right for a file system without a journal, which may drop the change and then report success. A restart costs less than a lost name, so it was taken out.
+Repeating the whole change under a new name is untried.

@@ -8,6 +8,6 @@
 
 **Fix.** The one rule of [state-1](state-1-releases-had-no-bound.md): the reply may be that much larger than what the write removes.
 
-**Left as it is.** A transaction that only reads, but has a command such as `POOL`, is logged and has an outcome, as the protocol says. It is refused in a shortage, and the same commands outside a transaction are served.
+**Left as it is.** A transaction that only reads, but has a command such as `POOL`, is logged and has an outcome. It is refused in a shortage, and the same commands outside a transaction are served.
 
 **Test.** TestAReleaseKeepsNoLargerReplyThanItFrees.

@@ -16,17 +16,6 @@ func (s *Store) whenRoom(step func() error) error {
 	return err
 }
 
-// patientFolders repeats a folder's sync. A file's is never repeated, since its failure may have dropped the data.
-// But changes of names are journaled: a file system that drops one refuses all later syncs, with another error.
-type patientFolders struct {
-	vfs.FS
-	store *Store
-}
-
-func (p patientFolders) SyncDir(dir string) error {
-	return p.store.whenRoom(func() error { return p.FS.SyncDir(dir) })
-}
-
 func (s *Store) createPatiently(name string) (vfs.File, error) {
 	f := patientFile{store: s}
 	err := s.whenRoom(func() (err error) {

@@ -172,7 +172,7 @@ func (s *Store) claim() error {
 		return err
 	}
 	s.reserve = vfs.NewReserve(vfs.Gentle(fs), filepath.Join(s.logDir(), reserveFile))
-	s.fs, s.held = patientFolders{s.reserve, s}, append(s.held, lock)
+	s.fs, s.held = s.reserve, append(s.held, lock)
 	return nil
 }
 

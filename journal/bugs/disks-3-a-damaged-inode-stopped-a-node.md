@@ -1,0 +1,11 @@
+# disks-3. A damaged inode kept a node from repairing itself
+
+**Found by** a model that tested disks, as a lead, in one run.
+
+**How it showed.** The node exited at each start with "structure needs cleaning".
+
+**Cause.** Only `EIO` and `ENODATA` counted as an unreadable file, from which a node recovers by its peers. ext4 and XFS report damage to their own records as `EUCLEAN` or `EBADMSG`.
+
+**Fix.** Those count too. It was not run again on a real damaged volume, which may also refuse to rename the file.
+
+**Test.** TestAFileSystemMayReportDamageToItsOwnRecords.
