@@ -169,6 +169,7 @@ func (s *shard) look() time.Time {
 	limits := n.gauge.limits.Load()
 	w.Short, w.Overfull, w.Headroom, w.LogMost = limits.short, limits.overfull, limits.headroom, limits.logMost
 	w.Unfit = n.condition.troubled.Load() || n.retiring.Load()
+	w.Canvassing = n.cfg.Canvassing && !n.canvassed.Load()
 	w.Replaced, w.StaleDisk = w.Replaced || n.wasReplaced.Load(), w.StaleDisk || n.staleDisk.Load()
 	return t
 }

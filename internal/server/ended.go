@@ -80,6 +80,7 @@ func (me *identity) errSucceeded() error {
 
 // stopForSuccessor stops the process once its folder says why, or the disk has had its time.
 func (s *server) stopForSuccessor(addr string) {
+	s.metSuccessor.Store(true)
 	s.succeeded.Do(func() {
 		s.log.Warn("this node has met its cluster's successor", "at", addr)
 		stop := func() { s.fail(s.errSucceeded()) }

@@ -68,7 +68,7 @@ var errNoNews = errors.New("no newer map")
 func (s *newsSeeker) seekNews(ctx context.Context, m *cluster.Map) {
 	var answers atomic.Int32
 	stagger.First(ctx, s.somePeers(m, newsPeers), newsInterval(m)/newsPeers, func(ctx context.Context, addr string) (none, error) {
-		if s.exchangeNews(ctx, addr) {
+		if s.exchangeNews(ctx, addr) == nil {
 			answers.Add(1)
 		}
 		askedEnough := len(m.Nodes) > newsPeers && answers.Load() >= enoughAnswers
@@ -102,10 +102,10 @@ func (s *newsSeeker) greetNeighbours(ctx context.Context) {
 }
 
 // askForNews takes in the map of the node at addr. If its map is older, it fetches this one.
-func (s *newsSeeker) askForNews(ctx context.Context, addr string) { s.exchangeNews(ctx, addr) }
+func (s *newsSeeker) askForNews(ctx context.Context, addr string) { _ = s.exchangeNews(ctx, addr) }
 
-// exchangeNews is askForNews, and reports whether the node has answered.
-func (s *newsSeeker) exchangeNews(ctx context.Context, addr string) (answered bool) {
+// exchangeNews is askForNews, and fails if the node has not answered.
+func (s *newsSeeker) exchangeNews(ctx context.Context, addr string) error {
 	self := s.listing()
 	self.ID = s.self
 	a, err := call[admission](ctx, s.calls, joinTimeout, addr, "join", application{Node: self, Version: s.cached().Version})
@@ -116,7 +116,7 @@ func (s *newsSeeker) exchangeNews(ctx context.Context, addr string) (answered bo
 	} else if a.Refusal != "" {
 		s.fail(errors.New(a.Refusal)) // two processes must not speak for the same replicas
 	}
-	return err == nil
+	return err
 }
 
 // somePeers returns up to count addresses of other nodes, at random. If it knows of none, it returns this node's.

@@ -17,6 +17,7 @@ func (s *server) enter(ctx context.Context) error {
 	s.keeper.mu.Lock()
 	if s.cached() != nil && !s.isMember() {
 		defer s.keeper.mu.Unlock()
+		s.restarted = true
 		return s.resume()
 	}
 	s.keeper.mu.Unlock()
