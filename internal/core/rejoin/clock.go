@@ -23,7 +23,7 @@ const (
 
 // clocks is what a start with a proof has heard of its peers' clocks.
 type clocks struct {
-	origin   int64               // its wall clock less the elapsed time, at the first message: setting the clock later proves nothing
+	origin   int64               // its wall clock less its uptime, at the first message: setting the clock later proves nothing
 	agreeing []cluster.ReplicaID // those that have stayed up, and whose clocks were last not far ahead
 	disputed time.Duration       // since when a peer has not been heard, or Never
 	withheld bool                // the proof does not count until one agrees
@@ -38,10 +38,10 @@ func (s *Self) CheckClock(peer cluster.ReplicaID, doubt message.Doubt, wall int6
 		return message.Fences{}, true
 	}
 	c, now := &s.clocks, s.w.Now
-	c.origin = cmp.Or(c.origin, now.Wall-now.Elapsed.Milliseconds())
+	c.origin = cmp.Or(c.origin, now.Wall-now.Uptime)
 	agreed := slices.Contains(c.agreeing, peer)
 	c.agreeing = slices.DeleteFunc(c.agreeing, func(id cluster.ReplicaID) bool { return id == peer })
-	agrees := wall-min(now.Wall, c.origin+now.Elapsed.Milliseconds()) <= maxClockLag
+	agrees := wall-min(now.Wall, c.origin+now.Uptime) <= maxClockLag
 	if agrees && !doubt.Restarted() {
 		c.agreeing = append(c.agreeing, peer)
 		s.withhold(false)

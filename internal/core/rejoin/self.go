@@ -32,6 +32,7 @@ func NewSelf(w *world.World, saved disk.Saved) Self {
 		saved.Proof = disk.Proof{}
 	}
 	s.proof = NewProof(s.id, saved.Proof)
+	s.clocks.origin, s.clocks.withheld = saved.Proof.Withheld, saved.Proof.Withheld != 0
 	s.SaveProof()
 	return s
 }
@@ -139,7 +140,7 @@ func (s *Self) RenewProof(last message.EntryID) {
 func (s *Self) SaveProof() {
 	saved := s.proof.Saved()
 	if s.clocks.withheld { // the clock may have been set by the next start
-		saved.Trusted = disk.Position{}
+		saved.Withheld = s.clocks.origin
 	}
 	s.w.Disk.SetProof(s.group, saved)
 }

@@ -162,6 +162,18 @@ func TestAWrongClockAndAnotherFaultEndNoProof(t *testing.T) {
 			s.pass(10 * timeout)
 			resume()
 		},
+		"it restarts again while its proof is withheld": func(s *stage) {
+			s.c.crash(true)
+			s.leader.skew = 6 * time.Second
+			resume := s.b.pause()
+			for range 2 {
+				s.a.crash(false)
+				s.pass(3 * timeout)
+				s.start(s.a)
+				s.pass(10 * timeout)
+			}
+			resume()
+		},
 		"a slow one shows up meanwhile": func(s *stage) {
 			s.c.crash(true)
 			s.a.crash(false)

@@ -143,6 +143,12 @@ func TestAMachineThatIsResumedFromASnapshotHasNoProof(t *testing.T) {
 		s.a.process.drive.chain = 0 // so the invariants take its disk for a lost one
 		s.noSuccessor()
 		s.a.skew = 0
+
+		// Its clock has been set right while it ran, which the mark allows.
+		s.pass(timeout)
+		s.restartTogether(s.a)
+		s.a.process.drive.chain = 0
+		s.noSuccessor()
 	})
 }
 

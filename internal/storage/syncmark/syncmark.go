@@ -215,7 +215,7 @@ func (m *Mark) Replaced(name string, data []byte) {
 func (m *Mark) SetProof(g cluster.GroupID, p disk.Proof) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.set(record{replicaKind, uint64(g), uint64(p.Replica), p.Fence.Term, p.Fence.Index, p.Trusted.Term, p.Trusted.Index})
+	m.set(record{replicaKind, uint64(g), uint64(p.Replica), p.Fence.Term, p.Fence.Index, p.Trusted.Term, p.Trusted.Index, uint64(p.Withheld)})
 	for place, own := range p.Own {
 		k := fenceKey(g, place)
 		if _, used := m.places[k]; used || own.Replica != 0 {
@@ -233,7 +233,7 @@ func (m *Mark) Proof(g cluster.GroupID) disk.Proof {
 		return disk.Proof{}
 	}
 	r := m.records[at]
-	p := disk.Proof{Replica: cluster.ReplicaID(r[2]), Fence: disk.Position{Term: r[3], Index: r[4]}, Trusted: disk.Position{Term: r[5], Index: r[6]}}
+	p := disk.Proof{Replica: cluster.ReplicaID(r[2]), Fence: disk.Position{Term: r[3], Index: r[4]}, Trusted: disk.Position{Term: r[5], Index: r[6]}, Withheld: int64(r[7])}
 	for place := range p.Own {
 		if at, ok := m.places[fenceKey(g, place)]; ok {
 			r := m.records[at]
