@@ -1,14 +1,24 @@
-# history-18. A starved cold start waits for the grace period again and again
+# history-18. A starved cold start waited for the grace period again and again
 
-**Expected to fail:** TestAStallAfterAColdElectionCostsNoSecondGracePeriod.
+The repeated wait is mended. Verdicts in a starved cold start are **still late**, which is [K25](K25-an-election-among-starved-voters.md).
 
 **Found by** a model that checked records of clients' requests against the promises. It is also K27 and K37.
 
 **How it showed.** All five nodes rebooted, and one stayed away. The rest shared a core with two busy loops. Most verdicts were late, the last 9.9 s after an election. In one of two runs, nodes said `unknown` nine times with no cut. In a further run, a node was not ready after 60 s. See also [journal 200](../200-tests-on-real-nodes-under-load.md) and [journal 202](../202-power-cuts-that-reach-the-drive.md).
 
-**Cause.** The new leader hears no majority in time, and gives up before the voters have rejoined. The next election waits for the whole grace period again. That was not traced on real processes.
+**Cause.** The new leader hears no majority in time, and gives up before the voters have rejoined. The next election waited for the whole grace period again. So did an election in which one standing came a timeout late.
 
-**Not mended.** Counting the grace period across terms would need a change to the proof, and was not tried.
+**Fix.** A replica adds up the time for which enough voters have waited, across stalls and leaders, until it has rejoined. Any new start discards that sum, and [C8's rule](C8-a-grace-period-from-before-the-loss.md) on recent starts is unchanged.
+Half a timeout is always left, since a cut that heals may bring the missing voter back with the others.
+The proofs need no change: `rejoin` allows the larger quorum at any time, and `two_disks` asks only for the age of each start.
 
-**The test** stalls the other voters for three timeouts, just after the election. The verdict then takes a further grace period.
-**No test shows the `unknown` (K37).** The simulator starves a node by pausing it, and a frozen node may count as cut off.
+**Cost.** A missing voter gets its grace period in all, and no longer in one piece.
+
+**On real processes** the script still fails. In the run whose logs were read, groups elected again within about a second, but starved leaders kept giving up. In two runs, the last verdict came after 6.0 and 7.9 s. No node said `unknown`; the proxy and the Go client did, at their own timeouts.
+
+**Tests.** TestAStallAfterAColdElectionCostsNoSecondGracePeriod has lost its mark. It and TestStallsDoNotBeginTheGracePeriodAgain fail without the fix.
+
+## `unknown` beside starved voters (K37)
+
+TestNoUnknownBesideStarvedVoters lets the other voters run for 5 ms at a time, between stalls of up to two timeouts. No node says `unknown`.
+A longer stall is a freeze, as the guarantees count it: nothing tells it from a process that will never run again.

@@ -17,6 +17,9 @@ func (r *Replica) witness(barrier message.EntryID) {
 // admission that comes too soon is repeated.
 func (r *Replica) trust(nonce uint64) {
 	store := r.self.Admit(nonce, r.log.last())
+	if r.self.Trusted() {
+		r.interrupted = nil
+	}
 	if store && r.state.Blank {
 		// The disk must say so first, or a restart would make a blank of a voter that others count on.
 		r.state.Blank, r.state.Stale = false, false

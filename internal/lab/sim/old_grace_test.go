@@ -150,3 +150,19 @@ func TestTwoVotersThatKeepRestartingDoNotPutOffAColdElectionAmongNine(t *testing
 		s.commit(s.nodes[0])
 	})
 }
+
+// One node stays away after a power cut. The others stall in turn, so often that the four are never in touch for a whole grace period.
+func TestStallsDoNotBeginTheGracePeriodAgain(t *testing.T) {
+	tell(t, 5, func(s *stage) {
+		s.blackout(nil)
+		s.start(except(s.nodes, s.d)...)
+		term := s.group.term
+		for _, n := range []*node{s.leader, s.a, s.b, s.c} {
+			s.pass(grace / 4)
+			resume := n.pause()
+			s.pass(2 * timeout)
+			resume()
+		}
+		s.must(s.group.term > term, "a leader is elected")
+	})
+}

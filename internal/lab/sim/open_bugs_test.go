@@ -45,7 +45,7 @@ func TestVerdictsArePromptWithLargeValuesPending(t *testing.T) {
 
 // One node stays away after a power cut. The others stall for a moment, just as they have elected a leader.
 func TestAStallAfterAColdElectionCostsNoSecondGracePeriod(t *testing.T) {
-	tellTimes(mark.OpenBug(t, "history-18", "no second grace period"), 3, 5, func(s *stage) {
+	tellTimes(t, 3, 5, func(s *stage) {
 		s.blackout(nil)
 		up := except(s.nodes, s.d)
 		s.start(up...)
@@ -65,12 +65,14 @@ func TestAStallAfterAColdElectionCostsNoSecondGracePeriod(t *testing.T) {
 }
 
 // runInSpells lets n run for only 5 ms at a time, between stalls of 100 to 300 ms.
-func (s *stage) runInSpells(n *node) {
+func (s *stage) runInSpells(n *node) { s.runBetweenStalls(n, timeout/2, 3*timeout/2) }
+
+func (s *stage) runBetweenStalls(n *node, shortest, longest time.Duration) {
 	over, resume := false, func() {}
 	var spell func()
 	spell = func() {
 		if !over {
-			stall := s.between(timeout/2, 3*timeout/2)
+			stall := s.between(shortest, longest)
 			resume = n.pause()
 			s.after(stall, resume)
 			s.after(stall+5*time.Millisecond, spell)
