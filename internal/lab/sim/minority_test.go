@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/core/rejoin"
+	"github.com/tallyhoe/verdict/internal/core/message"
 	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/command"
@@ -193,4 +194,28 @@ func TestAWrongClockAndAnotherFaultEndNoProof(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Each new leader takes the learner for a new start.
+func TestALearnerThatIsCatchingUpDoesNotEndTheProofOfAFormerLeader(t *testing.T) {
+	tellWithMarksAt(t, cluster.OwnFenceLevel, 5, func(s *stage) {
+		s.c.crash(true)
+		s.d.crash(true)
+		s.net.dropIf = func(_, to cluster.NodeID, m *message.Message) bool {
+			_, chunk := m.Body.(*message.Chunk)
+			return chunk && to == s.outsider.id
+		}
+		s.expect(s.req(s.leader, s.change(0, command.AddLearner, s.outsider)), outcome.Committed)
+		s.pass(timeout)
+		resume := s.outsider.pause()
+		s.leader.process.host.Transfer(0, s.a.id)
+		s.successor()
+		s.commit(s.a)
+		s.leader.crash(false)
+		resume()
+		s.pass(timeout / 2)
+		s.start(s.leader)
+		s.within(grace, "the former leader rejoins", func() bool { return s.leader.replica(0).Trusted })
+		s.commit(s.b)
+	})
 }
