@@ -16,9 +16,10 @@
 
 **What was tried.** The second case did once serve after the grace period, and the audit lost writes by it that 7ce2934a keeps. The planted bug "two proofs end the wait for the others" shows that again, and "a sync mark outlasts its boot" stands for the first.
 Only something outside the folder that outlasts a boot and cannot be copied, such as a counter in hardware, could tell a reboot from its twin.
+Nor can B and C vouch for A (argued). They would have to know that nothing committed without them, and their last message from D or E says nothing of what those did next. A lease that kept A, D and E from committing for a while would only make the twin's cut that much longer.
 
 The cases that had no such twin are mended: [another member's start](consensus-3-one-start-ended-anothers-proof.md), voters that had given up their trust, and [groups of two](tools-5-two-voters-and-a-learner-took-no-proof.md).
 
-**Tests.** TestRecoverHelpsAfterTwoProcessesOfABareMajorityRestartTogether now checks on real processes that `status` fails, and that one `recover --yes` loses nothing.
+**Tests.** TestRecoverHelpsAfterTwoProcessesOfABareMajorityRestartTogether and TestRecoverHelpsAfterOneMachineOfABareMajorityReboots check on real processes that `status` fails, and that one `recover --yes` loses nothing.
 
 **Expected to fail:** TestABareMajorityServesThroughAReboot

@@ -14,4 +14,7 @@
 | Say `unknown` shortly before the ID would expire | In the twin it does not expire, since the floor stands still in an outage, and the verdict is still to come. |
 | The serving side holds its floor for the silent nodes | One dead node would fill its memory. |
 
+**Tests.** TestAWriteWaitsAmongVotersThatHaveMissedAChangeOfMembers shows that another node decides the ID meanwhile, so nothing needs recovering.
+TestOneVouchHelpsVotersThatHaveMissedNoChange is the twin. There the write waits too, and commits once an operator has vouched for the disks, as `recover --yes` does.
+
 **Expected to fail:** TestANodeAmongOutdatedVotersSaysUnknown

@@ -62,3 +62,22 @@ func TestANodeAmongOutdatedVotersSaysUnknown(t *testing.T) {
 		s.expect(write, outcome.Unknown)
 	})
 }
+
+// The twin of that story: the others have died before the change. The three hear the same, and may not say unknown.
+func TestOneVouchHelpsVotersThatHaveMissedNoChange(t *testing.T) {
+	tellTimes(t, 3, 5, func(s *stage) {
+		s.expect(s.req(s.leader, s.change(0, command.AddLearner, s.outsider)), outcome.Committed)
+		s.pass(grace)
+		for _, n := range except(s.nodes, s.a) {
+			n.crash(true)
+		}
+		s.pass(3 * timeout)
+		s.start(s.b, s.c)
+		write := s.req(s.a, s.incr(0))
+		s.pass(3 * grace)
+		s.must(!write.answered(), "the write waits")
+		s.must(s.vouchFor(s.b, s.c) == 0, "both can be vouched for")
+		s.within(grace, "the write is answered", write.answered)
+		s.expect(write, outcome.Committed)
+	})
+}
