@@ -72,23 +72,22 @@ func (s *store) repair(ctx context.Context, c *cart, r *Report) error {
 			return s.eachPart(ctx, c, "lock", "void")
 		}
 	case c.record == "sold" || c.has("sold"):
-		// First, since the gateways would finish an open cart even if it has been refunded.
+		err := s.eachPart(ctx, c, "sold", "check")
+		refusal, _ := err.(engine.ServerError)
+		refunded := refusal.Code() == "REFUNDED"
+		if err == nil { // even if a part is missing, or a gateway that met the gap would release these
+			err = s.eachPart(ctx, c, "lock", "sold")
+		}
+		if err != nil && !refunded {
+			return err
+		}
+		// Last, so that an interrupted repair hides no lock from the gateways. But they must not finish a refunded cart.
 		if c.record == "" || c.record == "open" {
 			if err := s.step(ctx, c, c.list, "close", 0); err != nil {
 				return err
 			}
 		}
-		err := s.eachPart(ctx, c, "sold", "check")
-		if refusal, _ := err.(engine.ServerError); err != nil && refusal.Code() != "REFUNDED" {
-			return err
-		} else if err != nil && c.has("lock") {
-			break
-		}
-		// Even if a part is missing, or a gateway that met the gap would release these.
-		if err := s.eachPart(ctx, c, "lock", "sold"); err != nil {
-			return err
-		}
-		if !c.lacksPart() {
+		if stillLocked := refunded && c.has("lock"); !stillLocked && !c.lacksPart() {
 			r.Sold = append(r.Sold, c.name)
 			return nil
 		}
