@@ -58,6 +58,7 @@ type Conn struct {
 	left       time.Duration // when the reader last stopped waiting for input, or 0 if it waits
 	unattended bool          // the unread input came while it did not wait
 	delay      time.Duration // see [Conn.SetDelay]
+	spell      *spell
 	longWait   longWait
 	stale      time.Duration // until then, input may be the rest of what has crossed a cut
 
@@ -67,11 +68,12 @@ type Conn struct {
 }
 
 type burst struct {
-	open    bool
-	date    time.Duration
-	bytes   int
-	trips   int // spent in waiting for more
-	drained int // its bytes, when the reader last waited for a local writer
+	open      bool
+	date      time.Duration
+	bytes     int
+	trips     int           // spent in waiting for more
+	drained   int           // its bytes, when the reader last waited for a local writer
+	fullSince time.Duration // when it was first seen to fill the window, or 0
 
 	// All that the client had sent by nextDate is within the first nextAt bytes. So even a burst without end gets younger.
 	nextDate time.Duration
@@ -84,6 +86,7 @@ type longWait struct{ from, to time.Duration }
 // Wrap returns a Conn for a connection that has just been accepted.
 func (w *Watch) Wrap(sock net.Conn) *Conn {
 	c := &Conn{Conn: sock, BeforeWait: func() {}, watch: w, kernel: socket.Inspect(sock), cuts: new(cuts)}
+	c.spell = &spell{conn: c}
 	c.seenAt.Store(int64(lease.Past))
 	now, in := Now(), c.kernel.Input()
 	c.lastRead = now
@@ -253,7 +256,7 @@ func (c *Conn) Lease() lease.Lease {
 	if c.lastCut().MayDelay(c.sent, c.sent) { // its burst has gone on through the cut
 		c.sent = lease.Past
 	}
-	return lease.Lease{Sent: c.sent, Client: c}
+	return lease.Lease{Sent: c.sent, Client: c.spell}
 }
 
 // waitMayBeCut reports whether the input that has ended a long wait must be taken to be as old as that.

@@ -4,6 +4,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/model/lease"
 	"github.com/tallyhoe/verdict/internal/network/resp"
 	"github.com/tallyhoe/verdict/internal/network/socket"
 	"github.com/tallyhoe/verdict/internal/sys/reactor"
@@ -71,6 +72,9 @@ func (c *conn) start(k *call) {
 	if !c.awaitCredit(k) {
 		c.shed(k)
 		return
+	}
+	if l := &k.request().Lease; l.Held() && l.Client != (unseen{}) && c.leftDuringWait() {
+		l.Sent = lease.Past
 	}
 	if c.tagged {
 		k.slot = noSlot

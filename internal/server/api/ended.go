@@ -57,7 +57,10 @@ func (c *conn) noteHangUp() {
 	} else if !isClosed(c.inputOver) && socket.Inspect(c.rawSock).Unread() >= hidesHangUp {
 		// Only a reply can show if the client is still there, and a block sends none.
 		close(c.unblock)
-		c.unblock = make(chan struct{})
+		c.unblock, c.mayHaveLeft = make(chan struct{}), true
+		if c.arrivals.EndLeasesIfUnseen() {
+			c.signAt = c.out.appended + 1
+		}
 	}
 }
 

@@ -53,7 +53,9 @@ type pipeline struct {
 	came         time.Duration // the date of the input that is being executed
 	readAt       time.Duration // when that was read
 	blockedUntil time.Duration // the client has asked to wait until then, so no timeout counts from earlier
-	blockEnded   bool          // since its last plain write
+	mayHaveLeft  bool          // a wait since its last plain write may hide a hang-up
+	left         bool          // one did
+	signAt       int64         // only output from this offset on can show that
 	repliedAt    time.Duration // when the socket last took replies
 	wrotePlainly bool          // it has begun a write that would run again if it were resent
 
@@ -225,7 +227,7 @@ func (p *pipeline) collect(k *call) {
 	}
 	p.logIfSlow(k)
 	if k.block > 0 {
-		p.blockedUntil, p.blockEnded = min(p.now, p.now-k.waited()+k.block), true
+		p.blockedUntil, p.mayHaveLeft = min(p.now, p.now-k.waited()+k.block), true
 	}
 	if k.work > 0 && !k.request().Skipped {
 		p.releaseCredit(k)
