@@ -19,7 +19,7 @@ So the leases were renewed, and when the disk returned, the waiting writes ran b
 | Part 1 alone | 3 of 6. Writes had waited at the origin, beyond the reader. |
 | Also treating a full window like a half-closed client | 2 of 4. By reading, the reply that ends the stall revived the leases. |
 | Ending the leases for good, but not waiting for a new reply | 6 of 18. The refusals freed credit, so more was read. |
-| The fix | 2 of 18, with the sale 0.8 s after the close. With 1.5 s, DEBUGCOUNT |
+| The fix | 2 of 18, with the sale 0.8 s after the close. With 1.5 s, 1 of 18, and then none of 80 in a build that was to trace it. Its cause is not known: the tool that slowed the syncs may have held up a reader. |
 
 **Cost.** If a connection has over 32 KiB unread and gets no reply for a second, its plain writes that wait outside the log get `NOTREADY`, though the client may be there. Those that are unread are served.
 

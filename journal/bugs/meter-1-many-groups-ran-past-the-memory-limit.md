@@ -1,6 +1,6 @@
 # meter-1. On 64 groups, COPYs still killed the nodes
 
-**Partly mended.** No marked test shows what is left.
+**The deaths are mended, and the elections are open.**
 
 **Found by** a model that tried to break the fix of [data-2](data-2-a-sequence-ran-past-the-memory-limit.md).
 
@@ -17,6 +17,13 @@ A leader that has used the pool up goes behind those that were waiting. A write 
 **What remains.** With three nodes on four cores, 100 simultaneous transactions of 30 MB still cause elections. In six runs, 17 to 39 were cancelled, and in two of those runs two got `unknown`. No node died, and the peak was 800 MiB.
 The pool counts what the leader estimates. Work that an unsure forecast has misjudged is bounded only for each group.
 
+Taking turns more strictly cannot end the elections, since one such transaction is enough. With three nodes on three cores, one alone caused 2 and 0 in two runs, three caused 19, and nine 44.
+A write is evaluated and applied in one piece, on the thread that also answers for its shard's other groups, and the leader grew by 130 MB for it.
+We tried letting the `COPY`s of a transaction share one copy of their value. That halved the growth, but one transaction still caused 4 and 0 elections. A hundred caused 18 and 65, against 80 without it. It stayed out.
+What is left is to apply one write over several turns, which needs a state that hides half a write from reads and snapshots, or a limit on work far below 32 MiB.
+
 **Cost.** Heavy writes of different groups take turns, and so do the writes behind them in their groups. A leader that waits looks again at its next turn, which may be a tick later.
 
 **Tests.** TestTheLeadersOfANodeTakeTurnsAtHeavyWork and TestHeavyWorkHoldsUpNoLightWriteAndEndsWithItsLeader in `internal/core/machine`.
+
+**Expected to fail:** TestTransactionsThatCopyAllTheyMayCauseNoElection
