@@ -21,6 +21,9 @@ Raft's induction then holds for the longer name, so no running hash is needed, a
 A fetch, a standing, a vote and a follower's request for a read index carry the sender's latest. It differs if the receiver lacks that reign, has another in its term, or has one that ended sooner.
 A running hash would not do, since the group would have to keep it for every index at which a replica may have stopped. Nor would a difference that fails to fit: one can fit although a key was written in only one history.
 
+A leader also knows how far its own reign can have come. At first it went by its commit index, and seed 3010707 showed that wrong: a later leader can commit more of a deposed one's term.
+That stopped nobody, since a deposed leader commits nothing. It now goes by the end of its log, as TestADeposedLeaderDoesNotTakeALaterCommitForAnotherHistory checks.
+
 That costs 33 bytes a term in each snapshot and delta, and about 15 bytes in each of those messages.
 
 **What cannot be noticed.** All of it takes a fault outside the model.

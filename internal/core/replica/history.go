@@ -76,7 +76,7 @@ func (r *Replica) reign() cluster.Reign { return r.sm.KV.Lineage().Latest() }
 
 // shuns reports whether a member that has applied reign is of another history, so that its message must be dropped.
 func (r *Replica) shuns(member cluster.ReplicaID, reign cluster.Reign) bool {
-	differs := r.sm.KV.Lineage().Contradicts(reign) || r.lead != nil && reign.Term == r.state.Term && reign.Last > r.state.Commit
+	differs := r.sm.KV.Lineage().Contradicts(reign) || r.lead != nil && reign.Term == r.state.Term && reign.Last > r.log.last().Index
 	if differs {
 		r.dispute(message.Differs{Replica: member, Reign: reign})
 	}

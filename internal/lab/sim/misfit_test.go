@@ -6,7 +6,12 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tallyhoe/verdict/internal/core/disk"
+	"github.com/tallyhoe/verdict/internal/core/host"
+	"github.com/tallyhoe/verdict/internal/core/kv"
+	"github.com/tallyhoe/verdict/internal/core/message"
 	"github.com/tallyhoe/verdict/internal/lab/mark"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
 func TestAnEntryThatDoesNotFitStopsOnlyItsReplica(t *testing.T) {
@@ -60,4 +65,21 @@ func (s *stage) spoilLastEntry() (index uint64) {
 	last := &saved.entries[len(saved.entries)-1]
 	*last = &raftpb.Entry{Term: (*last).Term, Index: (*last).Index, Data: append(slices.Clone((*last).Data), 1, 2, 3)}
 	return (*last).GetIndex()
+}
+
+// The next leader commits an entry of the old term. A follower that has applied no more than that is of the same history.
+func TestADeposedLeaderDoesNotTakeALaterCommitForAnotherHistory(t *testing.T) {
+	tellWithMarksAt(t, cluster.FingerprintLevel, 5, func(s *stage) {
+		s.loseRaft(raftpb.MsgAppResp)
+		s.req(s.leader, s.incr(0))
+		s.moment()
+		s.leader.do(func(h *host.Host) {
+			state, at := h.Snapshot(0, 1)
+			copied := copyOut(disk.SnapshotMeta{Index: at.Index}, state).load(kv.Heap, 1)
+			reign := copied.Lineage().Latest()
+			reign.Last++
+			h.Receive(&message.Message{From: s.a.id, Route: message.Direct(s.leader.id), Body: &message.IndexRequest{Reign: reign}})
+		})
+		s.moment()
+	})
 }
