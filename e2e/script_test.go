@@ -156,8 +156,6 @@ var lostLeader = regexp.MustCompile(`predecessor=(timed-out|suspected)|too few v
 
 func lostLeaders(t *testing.T, c *local.Cluster) int { return logged(t, c, lostLeader) }
 
-var newLeader = regexp.MustCompile(`elected leader`)
-
 func logged(t *testing.T, c *local.Cluster, line *regexp.Regexp) (n int) {
 	for _, node := range c.Nodes() {
 		log, err := os.ReadFile(node.Log)
@@ -190,7 +188,15 @@ func burstOfRunaways(t *testing.T) {
 func floodWithRunaways(t *testing.T, groups, scripts int) {
 	o := operate(t, local.Config{Groups: groups})
 	o.awaitSettled()
-	before, leaders := lostLeaders(t, o.Cluster), logged(t, o.Cluster, newLeader)
+	termOf := func(key int) uint64 {
+		_, term, err := o.Leader(bounded(t), o.GroupOf(fmt.Sprint(key)))
+		must(t, err)
+		return term
+	}
+	before, terms := lostLeaders(t, o.Cluster), make([]uint64, groups)
+	for key := range terms {
+		terms[key] = termOf(key)
+	}
 	for _, addr := range []string{o.Addrs()[0], startSidecar(t, o.Cluster).addr} {
 		conn := dial(t, addr)
 		var cancelled []int
@@ -208,17 +214,20 @@ func floodWithRunaways(t *testing.T, groups, scripts int) {
 			if i >= scripts && (i-scripts)%2 == 1 {
 				same(t, reply, 0)
 			} else if fmt.Sprint(reply) == "[not-applied cancelled 0]" || isError(reply, "NOTREADY") {
-				cancelled = append(cancelled, i)
+				if i >= scripts {
+					i = (i - scripts) / 2
+				}
+				cancelled = append(cancelled, i%groups)
 			} else if !strings.Contains(fmt.Sprint(reply), "the script was stopped") {
 				t.Fatalf("reply %d is %v", i, reply)
 			}
 		}
 		// A hand-over is an election, so the scripts that it catches are owed a verdict before they can run.
-		if len(cancelled) > 0 && logged(t, o.Cluster, newLeader) == leaders {
-			t.Fatalf("without a new leader, the scripts %v were not run", cancelled)
-		}
-		for _, i := range cancelled {
-			same(t, strings.Contains(fmt.Sprint(conn.commit(newID(), "EVAL", runaway, 1, i%groups)), "the script was stopped"), true)
+		for _, key := range cancelled {
+			if termOf(key) == terms[key] {
+				t.Fatalf("a script for key %d was not run, though its group has had no new leader", key)
+			}
+			same(t, strings.Contains(fmt.Sprint(conn.commit(newID(), "EVAL", runaway, 1, key)), "the script was stopped"), true)
 		}
 	}
 	same(t, lostLeaders(t, o.Cluster)-before, 0)

@@ -91,6 +91,10 @@ func TestNothingShowsTheMachineThatRunsAScript(t *testing.T) {
 		if got, _ := run(source); got != want {
 			t.Errorf("%s\n got %s\nwant %s", source, got, want)
 		}
+		want = strings.Replace(want, "1.9459101490553132 11.211578456539659", "1.945910149055313 11.211578456539655", 1)
+		if got, _ := runAs(source, true); got != want {
+			t.Errorf("before level 10, %s\n got %s\nwant %s", source, got, want)
+		}
 	}
 }
 
