@@ -229,7 +229,7 @@ func (g *Group[T]) lastingOverload() bool { return g.cfg.Impatient && g.member.o
 // turnAway reports whether a new request is refused at once.
 func (g *Group[T]) turnAway(now Time, r *Request[T]) bool {
 	g.postIfDue(now)
-	if r.state == loose || !g.queueIsLong(now) {
+	if r.state == loose || !g.queueIsLong(now) && !g.caughtGoFirst(now) {
 		return false
 	}
 	g.member.refused++
@@ -239,6 +239,9 @@ func (g *Group[T]) turnAway(now Time, r *Request[T]) bool {
 // FullUntil returns the time until which the driver may itself refuse new requests as overloaded, but for those that settle
 // a write, or zero. In a surge that is most of them, and their callers then need not take turns at the Group.
 func (g *Group[T]) FullUntil(now Time) Time {
+	if g.Brimming() || g.caughtGoFirst(now) {
+		return now + postInterval
+	}
 	if !g.lastingOverload() {
 		return 0
 	}
@@ -247,6 +250,22 @@ func (g *Group[T]) FullUntil(now Time) Time {
 		return 0
 	}
 	return now + postInterval
+}
+
+// Brimming reports whether an impatient client has MaxPending requests, and a long queue that a further one would only join.
+func (g *Group[T]) Brimming() bool {
+	return g.cfg.Impatient && g.held.len >= longQueue && g.pending.len-g.settling >= g.cfg.MaxPending
+}
+
+// caughtGoFirst reports whether a client that must refuse requests anyway is to refuse all new ones, since it has yet to
+// finish those that an election has caught. To take them in would keep it from reading the verdicts.
+// See journal/208-a-deadline-in-every-queue.md.
+func (g *Group[T]) caughtGoFirst(now Time) bool {
+	if !g.lastingOverload() && !g.Brimming() {
+		return false
+	}
+	oldest := g.pending.first
+	return oldest != nil && oldest.elected != 0 && now-oldest.elected < g.timeForVerdict()
 }
 
 // TurnedAway reports how many more requests the driver has refused in that way.

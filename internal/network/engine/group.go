@@ -50,6 +50,7 @@ type group struct {
 	probing atomic.Bool // the read of [Client.Probe] is pending
 
 	fullUntil, turnedAway atomic.Int64 // see [settle.Group.FullUntil]
+	brimming              atomic.Bool  // when fullUntil was last set
 
 	mu      sync.Mutex
 	logic   *settle.Group[Job]
@@ -248,6 +249,7 @@ func (g *group) noteFull() bool {
 	if until == 0 || g.closed {
 		return false
 	}
+	g.brimming.Store(g.logic.Brimming())
 	g.fullUntil.Store(int64(until))
 	return true
 }
@@ -299,6 +301,9 @@ func (g *group) turnAway(fill func(*Request)) bool {
 	body := r.Data.Body
 	fill(r)
 	report := Report{Outcome: outcome.Refusal(outcome.Overloaded), ID: r.ID, Unapplied: r.Unapplied(), Err: ErrOverloaded}
+	if g.brimming.Load() {
+		report.Err = ErrMaxPending
+	}
 	if r.Kind == settle.Read {
 		report.Status = outcome.Unknown
 	}
