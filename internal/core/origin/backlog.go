@@ -26,10 +26,21 @@ const (
 
 // watchBacklog begins to cancel at the last moment at which that gives every verdict in time.
 func (ws *writes) watchBacklog() {
-	if !ws.cancelling && ws.backlogIsDue() {
+	switch {
+	case ws.cancelling:
+	case ws.next <= ws.lastUnread && ws.noTimeForARound():
+		ws.cancelBefore(ws.view.elected)
+	case ws.backlogIsDue():
 		ws.cancelBefore(ws.view.elected)
 		ws.stretchLastRound()
 	}
+}
+
+// noTimeForARound reports whether a caught write that was forwarded now might be late, as rounds grow with the credit.
+// That is all there is to go by for a backlog that is still being read, since its length is not known.
+func (ws *writes) noTimeForARound() bool {
+	timeout, since := max(ws.w.ElectionTimeout, leastBacklogTimeout), ws.w.Since(ws.view.elected)
+	return ws.credit.served > 0 && since >= 3*timeout/4 && since+3*ws.credit.round/2 >= 7*timeout/4
 }
 
 // cancelAgeing begins to cancel the writes that have waited for long under the present leader.
@@ -77,18 +88,29 @@ func (ws *writes) backlogIsDue() bool {
 	return !mayCommit && allCancelled >= 3*timeout/2
 }
 
-// noteIfCaught has the forward that p has just joined say when its verdict is due, if the node had read it by the election.
+// noteIfCaught has the forward that p has just joined say when its verdict is due, if the election has caught it.
 // That leaves three quarters of a timeout, for the entries that are under way and then for its own.
 func (ws *writes) noteIfCaught(p *proposal) {
-	if p.req.Came-p.req.Queued < ws.view.elected && ws.w.Level >= cluster.DueLevel {
+	caught := ws.wasUnread(p.req) || p.req.Came-p.req.Queued < ws.view.elected
+	if caught && ws.w.Level >= cluster.DueLevel {
 		timeout := max(ws.w.ElectionTimeout, leastBacklogTimeout)
 		ws.forward.Due, ws.forward.DueIn = ws.next, max(5*timeout/4-ws.w.Since(ws.view.elected), 0)
 	}
 }
 
-// inBacklog reports whether req came before the election, or before a later cutoff.
+// wasUnread reports whether the present term's election has caught req in its connection.
+func (ws *writes) wasUnread(req *request.Request) bool {
+	return req.CaughtBy != 0 && req.CaughtBy == ws.view.Term
+}
+
+// inBacklog reports whether req came before the election, if only to its connection, or before a later cutoff.
 func (ws *writes) inBacklog(req *request.Request) bool {
-	return req.Came < max(ws.view.elected, ws.cutoff)
+	return ws.wasUnread(req) || req.Came < max(ws.view.elected, ws.cutoff)
+}
+
+// holdsUpBacklog reports whether the next proposal is a later write that stands before a part of a backlog that is due. It then waits for no credit.
+func (ws *writes) holdsUpBacklog(p *proposal) bool {
+	return ws.cancelling && ws.next < ws.lastUnread && !ws.inBacklog(p.req)
 }
 
 // cancelIfDue gives up forwarding p if it is of a backlog that is due, and would have to wait any longer.
@@ -99,7 +121,8 @@ func (ws *writes) cancelIfDue(p *proposal) {
 	}
 	kind := p.req.Write.Kind()
 	mustWait := ws.credit.spent(ws.w.Now.Running) || ws.inFlight+overhead+int(p.room) >= window || ws.waitsForLanes(p.req)
-	if mustWait && (kind == command.Txn || kind == command.General || kind == command.Multi) {
+	tooLate := ws.wasUnread(p.req) && ws.noTimeForARound()
+	if (mustWait || tooLate) && (kind == command.Txn || kind == command.General || kind == command.Multi) {
 		ws.w.Mark("write.backlog-cancelled")
 		p.cancelled, p.room = true, 0 // if an earlier attempt has committed, its response is fetched
 	}

@@ -48,6 +48,8 @@ const (
 
 	DueLevel Level = 10 // a forward says which of its stream's proposals are soon due
 
+	PurgeLevel Level = 10 // a proxy may send a write's cancellation in its place
+
 	CursorNewsLevel Level = 10 // a replica tells the others how far back the readers of its feed are
 )
 

@@ -38,6 +38,7 @@ type Request struct {
 	Credited bool          // Write with FailFast: it counts against a credit that its client keeps for the group
 	Term     uint64        // Write with FailFast: the fence, or 0 for any one term. Fate: the term asked about
 	Since    uint64        // Write: a term that the caller knew before the first attempt under ID, or 0
+	CaughtBy uint64        // Write: a term at whose election it probably waited unread in its connection, or 0
 	Query    command.Query // Read
 	Joined   int32         // Read: how many commands share the query, besides the first
 	Parts    []*Request    // Write, if it is a sequence
@@ -125,7 +126,7 @@ func Sequence(parts []*Request) *Request {
 		}
 	}
 	return &Request{Kind: Write, Group: parts[0].Group, Source: parts[0].Source, Write: w, Parts: parts, Lease: oldest,
-		Queued: parts[len(parts)-1].Queued, ResponseRoom: transcriptRoom(parts)}
+		Queued: parts[len(parts)-1].Queued, CaughtBy: parts[len(parts)-1].CaughtBy, ResponseRoom: transcriptRoom(parts)}
 }
 
 // transcriptRoom returns a size that the transcript of parts cannot exceed.

@@ -78,6 +78,9 @@ func (c *Client) Map() *cluster.Map {
 // ElectionTimeout returns the cluster's.
 func (c *Client) ElectionTimeout() time.Duration { return c.electionTimeout() }
 
+// Level returns the cluster's.
+func (c *Client) Level() cluster.Level { return c.lastMap.Load().CurrentLevel() }
+
 // Elected returns when the client last heard of an election in g.
 func (c *Client) Elected(g cluster.GroupID) settle.Time {
 	return settle.Time(c.groups[g].elected.Load())

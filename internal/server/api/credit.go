@@ -26,13 +26,15 @@ func (p *pipeline) keepCredit(keeps bool) { p.intake.clientKeeps, p.account.rese
 // awaitCredit waits until k may run, and charges it. If it returns false, k is to be shed.
 //
 // A call for a group without a leader is free, since it is no work until there is one. Only
-// memory bounds those, unless their client resends. A proxy's are free too, since its Backend keeps the credit that the nodes grant.
+// memory bounds those, unless their client resends. Nor does a write wait that an election has caught.
+// A proxy's are free too, since its Backend keeps the credit that the nodes grant.
 func (c *conn) awaitCredit(k *call) bool {
 	if c.server.cfg.Proxy {
 		return true
 	}
 	r, in := k.request(), &c.intake
 	in.noteID(c.now, r)
+	in.behindSince = cmp.Or(in.behindSince, c.readAt)
 	free, next := false, take
 	decided := func() bool {
 		free, next = c.server.latest.Load().Groups[r.Group].Leader == 0 && !in.resending(c.now), take
@@ -42,6 +44,7 @@ func (c *conn) awaitCredit(k *call) bool {
 		if next != take && c.loads != nil {
 			next = c.decideBesideWaiting(r)
 		}
+		free = free || c.takeUnread(r, next)
 		return free || next != wait
 	}
 	if !decided() {
@@ -61,6 +64,9 @@ func (c *conn) awaitCredit(k *call) bool {
 // decideBesideWaiting judges r for a tagged connection, whose groups that wait must hold up no other.
 // One that has a leader may only be behind, so it gets no more than the node's total.
 func (p *pipeline) decideBesideWaiting(r *request.Request) decision {
+	if p.told.Groups[r.Group].Leader == 0 && p.clusterMap().Groups[r.Group].Leader != 0 {
+		p.stalled = stalledSum{} // the reader can be ahead of the news of an election
+	}
 	in, stalled := &p.intake, p.stalledWork()
 	if !p.loads[r.Group].waits {
 		return in.decide(p.now, r, stalled)
@@ -123,10 +129,14 @@ func (p *pipeline) pushBusy() {
 	p.account.add(p.out.extend(appendPush(p.out.buffer(&p.account), "busy", flag)))
 }
 
-// noteInputDone notes that what one read brought has been submitted. filled is whether that read could have brought more.
-func (c *conn) noteInputDone(filled bool) {
+// noteInputDone notes that what one read brought has been submitted. filled is whether that read could have brought more,
+// and partial whether it ended within a command.
+func (c *conn) noteInputDone(filled, partial bool) {
 	if tcp, ok := c.rawSock.(*socket.Conn); ok {
 		filled = filled || tcp.Filled() // TLS gives one record at a time
+	}
+	if !filled && !partial {
+		c.intake.behindSince = 0
 	}
 	if !filled {
 		c.intake.waitingSince = 0

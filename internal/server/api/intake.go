@@ -37,6 +37,7 @@ type intake struct {
 	period              int64         // see gate.observe
 	unread              time.Duration // for how long the latest input waited for a loop, which is a part of the node's queue
 
+	behindSince  time.Duration // when the first request was read since the input last ran out between two commands, or zero
 	waitingSince time.Duration // when input was first left waiting, or zero if it has since been emptied
 	resends      int
 	resent       time.Duration // the latest

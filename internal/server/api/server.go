@@ -98,6 +98,8 @@ type Server struct {
 	self     cluster.NodeID
 	latest   atomic.Pointer[cluster.Map]
 
+	elections elections
+
 	stopping     atomic.Bool
 	patientUntil time.Duration   // of the uptime; set before stopping. See stop.go
 	ctx          context.Context // ends with Shutdown

@@ -58,9 +58,9 @@ func (b *batch) sendAll(now time.Duration) {
 	case len(b.reqs) == 1 && b.mayBeAhead(now):
 		b.send(now, &request.Request{Kind: request.Fate, ID: b.reqs[0].ID}, (*batch).sendUnlessAhead)
 	case len(b.reqs) == 1:
-		b.send(now, b.reqs[0], (*batch).endSingle)
+		b.send(now, b.payload()[0], (*batch).endSingle)
 	case slices.ContainsFunc(b.reqs, isWrite):
-		sequence := request.Sequence(b.reqs)
+		sequence := request.Sequence(b.payload())
 		sequence.FailFast, sequence.Term = b.reqs[0].FailFast, b.reqs[0].Term
 		b.send(now, sequence, (*batch).endSequence)
 	default:
@@ -82,7 +82,7 @@ func (b *batch) sendUnlessAhead(report engine.Report, _ []byte) {
 		b.endSingle(report, nil)
 		return
 	}
-	b.send(b.up.engine.Now(), b.reqs[0], (*batch).endSingle)
+	b.send(b.up.engine.Now(), b.payload()[0], (*batch).endSingle)
 }
 
 // send gives r to the engine. A write without an ID gets a new one, which r has only once it is finished.

@@ -27,6 +27,8 @@ type line struct {
 	recalls int // so many at the front are parts of a sequence that was performed, and whose transcript is lost
 
 	cutoff time.Duration // when a batch was last cancelled for lack of time; what had come by then has no more
+
+	purge *purge // if it is set, the line is a piece of that, and sends cancellations in place of its writes
 }
 
 // newLine returns a line that is not in the table yet. The lock is held.
@@ -59,6 +61,9 @@ func (l *line) begin(now time.Duration) {
 
 // sendNext sends the next batch. The table's lock is held, and it releases that.
 func (l *line) sendNext(now time.Duration) {
+	if l.purgeCaught(now) {
+		return
+	}
 	b := &l.batch
 	recall := l.recalls > 0
 	if recall {
@@ -87,8 +92,10 @@ func (l *line) done(n int) {
 	t.mu.Lock()
 	l.queue = l.queue[n:]
 	if len(l.queue) == 0 {
+		purge := l.purge
 		t.remove(l)
 		t.mu.Unlock()
+		purge.endPiece()
 		return
 	}
 	now := l.batch.up.engine.Now()

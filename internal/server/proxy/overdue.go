@@ -17,16 +17,21 @@ func (l *line) overdueAt(now time.Duration) func(*request.Request) bool {
 	timeout, elected := max(e.ElectionTimeout(), shortestTimeout), e.Elected(l.batch.group)
 	return func(r *request.Request) bool {
 		switch {
-		case !isWrite(r):
+		case !isWrite(r) || l.purge != nil:
 			return false
 		case r.Came < l.cutoff:
 			return true
 		case r.FailFast:
 			return now-r.Came > timeout*5/4
 		}
-		// A thousand other writes take one round, but a long script ends its sequence.
-		return r.Came < elected && now-elected > timeout*5/4 && isScript(r.Write)
+		return r.Came < elected && scriptIsOverdue(r.Write, now-elected, timeout)
 	}
+}
+
+// scriptIsOverdue reports whether w is a script that is not to be sent so long after the election
+// that caught it. A thousand other writes take one round, but a long script ends its sequence.
+func scriptIsOverdue(w command.Write, since, timeout time.Duration) bool {
+	return since > timeout*5/4 && isScript(w)
 }
 
 func isScript(w command.Write) bool {

@@ -27,6 +27,8 @@ type moodyNode struct {
 	addr             string
 	refuses, forgets bool
 	lead             time.Duration // of its clock over the proxy's
+	round            time.Duration // that a sequence takes
+	elections        uint64
 
 	mu        sync.Mutex
 	state     *kv.State
@@ -35,8 +37,8 @@ type moodyNode struct {
 }
 
 func (n *moodyNode) Map() (*cluster.Map, <-chan struct{}) {
-	group := cluster.Group{Members: cluster.Founders([]cluster.NodeID{1}), Term: 1, Leader: 1}
-	return &cluster.Map{Cluster: "test", Settings: cluster.DefaultSettings(), Nodes: []cluster.Node{{ID: 1, Addr: n.addr}}, Groups: []cluster.Group{group}}, nil
+	group := cluster.Group{Members: cluster.Founders([]cluster.NodeID{1}), Term: 1 + n.elections, Leader: 1}
+	return &cluster.Map{Cluster: "test", Level: cluster.NewestLevel, Settings: cluster.DefaultSettings(), Nodes: []cluster.Node{{ID: 1, Addr: n.addr}}, Groups: []cluster.Group{group}}, nil
 }
 
 func (n *moodyNode) Submit(reqs []*request.Request) {
@@ -67,6 +69,7 @@ func (n *moodyNode) write(r *request.Request) {
 	w := r.Write
 	if w.Kind() == command.Sequence {
 		n.sequences++
+		time.Sleep(n.round)
 		if n.refuses {
 			w = command.NewVoid(outcome.Cancelled)
 		}

@@ -1,0 +1,34 @@
+package origin
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/model/command"
+	"github.com/tallyhoe/verdict/internal/model/flow"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
+	"github.com/tallyhoe/verdict/internal/model/request"
+)
+
+// Two later writes stand before the caught one. They are forwarded whole, with or without credit.
+func TestAWriteThatWasCaughtUnreadIsCancelledIfNoRoundFits(t *testing.T) {
+	for _, allowance := range []int{1, 1 << 20} {
+		b := &busy{unheard: newUnheard(2, 3)}
+		b.w.Network, b.write = b, b.writeFrom(1).Write
+		b.Flush()
+		b.w.Now.Running += max(unheardTimeout, leastBacklogTimeout)
+		b.view.alive = b.w.Now.Running
+		b.writes.answers(&message.Answers{Stream: b.writes.stream, Term: 2, Grant: flow.Grant{Allowance: allowance, Span: time.Millisecond}})
+		b.commitAll()
+
+		b.forwarded = nil
+		b.writeFrom(1)
+		b.writeFrom(1)
+		b.Submit(&request.Request{Kind: request.Write, Write: b.write, ID: outcome.NewID(1, 3, 0), CaughtBy: 2, Source: 2, Owner: b.unheard})
+		b.Flush()
+		if f := b.forwarded; len(f) != 3 || f[1].Write.Kind() != command.Txn || f[2].Write.Kind() != command.Void {
+			t.Errorf("with an allowance of %d, it forwarded %v", allowance, f)
+		}
+	}
+}

@@ -1,0 +1,68 @@
+package api
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/request"
+)
+
+// A write that waits unread at an election is owed its verdict as soon as one that has been read. Only the core can
+// cancel it. So if it still waits after one timeout, it is read without credit, and joins the backlog there.
+// Nothing tells when it was sent, since a client's machine keeps what this one has no room for. So input is
+// taken to be from when the node fell behind with that connection. See journal/208-a-deadline-in-every-queue.md.
+
+// mostUnread bounds the cost that a node takes in this way at an election, since a flood has no end, and other
+// writes wait for its cancellations. It is that of about 37,000 holds, or 32 MiB.
+const mostUnread = 1 << 18
+
+// leastTimeout stands in for a shorter election timeout, which makes no round quicker.
+const leastTimeout = 200 * time.Millisecond
+
+// elections is when the node has heard of each group's latest leader. It is safe for concurrent use, with one caller of note.
+type elections struct {
+	latest atomic.Pointer[[]groupElection] // by group
+	taken  atomic.Int64                    // of mostUnread
+}
+
+type groupElection struct {
+	election
+	term uint64
+}
+
+// note records the leaders that are new in m, and reports whether there are any.
+func (e *elections) note(m *cluster.Map, now election) (found bool) {
+	all := make([]groupElection, len(m.Groups))
+	if old := e.latest.Load(); old != nil {
+		copy(all, *old)
+	}
+	for g, group := range m.Groups {
+		if group.Leader != 0 && group.Term > all[g].term {
+			all[g], found = groupElection{now, group.Term}, true
+			e.taken.Store(0)
+		}
+	}
+	e.latest.Store(&all)
+	return found
+}
+
+// takeUnread marks r if an election has caught it, and reports whether it goes in spite of the intake's decision.
+// A plain write is left alone: a bulk load would get errors at every change of leader, and its client has asked for no verdict.
+func (c *conn) takeUnread(r *request.Request, next decision) bool {
+	if r.Kind != request.Write || r.ID.IsZero() || r.FailFast {
+		return false
+	}
+	e := &c.server.elections
+	latest := &(*e.latest.Load())[r.Group]
+	since, timeout := c.now-latest.at, max(latest.timeout, leastTimeout)
+	if c.intake.behindSince >= latest.at || since >= 2*timeout || e.taken.Load() >= mostUnread {
+		return false
+	}
+	if next == wait && since < timeout || next != take && c.intake.resending(c.now) {
+		return false
+	}
+	r.CaughtBy = latest.term
+	e.taken.Add(int64(r.Cost()))
+	return next != take
+}

@@ -1,0 +1,89 @@
+package proxy
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/command"
+	"github.com/tallyhoe/verdict/internal/model/request"
+)
+
+// A line may hold more rounds of writes than fit between an election and their verdicts. The proxy cannot call
+// those not applied, since others may have sent their IDs. So it cancels them, and all in one round, since
+// cancellations have no order to keep. See journal/208-a-deadline-in-every-queue.md.
+
+// A purge cancels the first n writes of a line. The line waits for it, or a later read could miss a write that proves to have committed.
+type purge struct {
+	line   *line
+	n      int
+	pieces atomic.Int32 // that are unfinished
+}
+
+// purgeCaught begins a purge if that is due, and reports whether it did. The table's lock is held, and if so it releases that.
+func (l *line) purgeCaught(now time.Duration) bool {
+	n := l.caughtAndDue(now)
+	if n == 0 {
+		return false
+	}
+	p := &purge{line: l, n: n}
+	var pieces []*line
+	for rest := l.queue[:n]; len(rest) > 0; {
+		reqs := rest[:together(rest, maxParts)]
+		piece := l.table.newLine(l.batch.up, keyOf(reqs[0].Source, request.NoSlot), l.batch.group)
+		piece.queue, piece.purge = slices.Clone(reqs), p
+		pieces, rest = append(pieces, piece), rest[len(reqs):]
+	}
+	p.pieces.Store(int32(len(pieces)))
+	l.table.mu.Unlock()
+	for _, piece := range pieces {
+		piece.begin(now)
+	}
+	return true
+}
+
+// caughtAndDue returns how many writes at the front must be cancelled now. That is so if they need more rounds
+// than are left, and there is no time for both a further round and the purge. It goes by the line's last round.
+func (l *line) caughtAndDue(now time.Duration) (n int) {
+	b := &l.batch
+	elected := b.up.engine.Elected(b.group)
+	if l.queue[0].Came >= elected || l.purge != nil || l.recalls > 0 || b.up.engine.Level() < cluster.PurgeLevel {
+		return 0
+	}
+	timeout, round := max(b.up.engine.ElectionTimeout(), shortestTimeout), now-max(b.sent, elected)
+	left := elected + timeout*7/4 - now // the news of the election has taken a while too
+	overdue := isWrite(l.queue[0]) && scriptIsOverdue(l.queue[0].Write, now-elected, timeout)
+	if !overdue && (b.sent == 0 || now-elected < timeout*3/4 || 2*round < left) {
+		return 0
+	}
+	for _, r := range l.queue {
+		if !isWrite(r) || r.Came >= elected || r.ID.IsZero() || r.FailFast || r.Since != 0 || !r.Write.CanBePart() || r.Write.Kind() == command.Void {
+			break
+		}
+		n++
+	}
+	if n == 0 || !overdue && together(l.queue[:n], l.most) == n && round < left { // their own round takes no longer
+		return 0
+	}
+	return n
+}
+
+// endPiece does nothing if p is nil.
+func (p *purge) endPiece() {
+	if p != nil && p.pieces.Add(-1) == 0 {
+		p.line.done(p.n)
+	}
+}
+
+// payload returns what to send for the batch's requests.
+func (b *batch) payload() []*request.Request {
+	if b.line.purge == nil {
+		return b.reqs
+	}
+	cancellations := make([]*request.Request, len(b.reqs))
+	for i, r := range b.reqs {
+		cancellations[i] = &request.Request{Kind: request.Write, Group: r.Group, ID: r.ID, Write: r.Write.Cancellation(), ResponseRoom: r.ResponseRoom}
+	}
+	return cancellations
+}
