@@ -28,6 +28,9 @@ const (
 
 	// A round trip may take five times as long as the least, but at most so much longer. Queues are long just after a cut, when all connections resend.
 	maxJitter = 40 * time.Millisecond
+
+	// A writer that keeps the reader waiting for so long in all has no backlog, and sends at its own pace.
+	maxWriterWait = 5 * maxJitter
 )
 
 // A Conn is a client's connection that dates its input. It belongs below TLS. [Conn.Seen] is
@@ -73,6 +76,7 @@ type burst struct {
 	bytes     int
 	trips     int           // spent in waiting for more
 	drained   int           // its bytes, when the reader last waited for a local writer
+	waited    time.Duration // for that, in all
 	fullSince time.Duration // when it was first seen to fill the window, or 0
 
 	// All that the client had sent by nextDate is within the first nextAt bytes. So even a burst without end gets younger.
@@ -96,8 +100,9 @@ func (w *Watch) Wrap(sock net.Conn) *Conn {
 		w.prober.add(c)
 	}
 	c.left, c.ledger.date = c.lastRead, min(c.lastRead, w.Pulse(now).Unnoticed(now))
-	if in.Resent { // a cut may have come in the handshake, when the client could already send
+	if in.Resent > 0 { // a cut may have come in the handshake, when the client could already send
 		c.awaited = lease.Past
+		c.cuts.noteHandshake(in.Resent, c.lastRead)
 	}
 	return c
 }
@@ -229,9 +234,11 @@ func (c *Conn) awaitWriter() bool {
 	}
 	c.burst.drained = c.burst.bytes
 	c.BeforeWait()
-	for began := Now(); c.kernel.Unread() == 0 && Now()-began < maxJitter; {
+	began := Now()
+	for c.kernel.Unread() == 0 && Now()-began < min(maxJitter, maxWriterWait-c.burst.waited) {
 		time.Sleep(time.Millisecond)
 	}
+	c.burst.waited += Now() - began
 	return c.kernel.Unread() > 0
 }
 

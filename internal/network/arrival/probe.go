@@ -60,6 +60,14 @@ func (cs *cuts) begin(heard, now time.Duration) {
 	cs.last.Store(next)
 }
 
+// noteHandshake takes a handshake that has ended at the given time for a cut, unless one lost packet explains it.
+// TCP waits a second before it first resends there.
+func (cs *cuts) noteHandshake(resent int, ended time.Duration) {
+	if resent > 1 {
+		cs.last.Store(&cut{Gap: lease.Gap{From: ended - 2*time.Second<<min(resent, 7), To: ended}})
+	}
+}
+
 // lastCut returns the client's latest cut, or zero.
 func (c *Conn) lastCut() lease.Gap {
 	last := c.cuts.last.Load()
@@ -69,7 +77,11 @@ func (c *Conn) lastCut() lease.Gap {
 	if last.To == ongoing {
 		c.cuts.noteHeard(Now() - c.kernel.Input().Silence())
 	}
-	return c.cuts.last.Load().Gap
+	gap := c.cuts.last.Load().Gap
+	if gap.To == ongoing {
+		gap.To = Now()
+	}
+	return gap
 }
 
 // InputEnded must be called once no more input will arrive. Answers to probes would make a client that has gone seem to be there.

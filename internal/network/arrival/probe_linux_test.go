@@ -73,3 +73,26 @@ func TestOnlyTheFirstInputAfterACutIsLateAlsoIfTheReaderWasBusy(t *testing.T) {
 		}
 	}
 }
+
+func TestAClientThatSendsAndAcknowledgesNothingIsCutOff(t *testing.T) {
+	c := probed{cuts: new(cuts)}
+	for now := lease.Beat; now <= 2*time.Second; now += lease.Beat {
+		if c.nextLook <= now {
+			c.look(socket.Input{Resending: now, Unanswered: 1 + int(now/lease.Bound)}, now)
+		}
+	}
+	if c.cuts.last.Load() == nil {
+		t.Error("no cut was found")
+	}
+}
+
+func TestTheFirstWriteAfterACutInTheHandshakeIsLate(t *testing.T) {
+	client, accept := connect(t, "tcp")
+	io.WriteString(client, "a")
+	c := accept()
+	c.awaited = lease.Past
+	c.cuts.noteHandshake(5, c.lastRead)
+	if l := next(t, c, 2); l.Sent != lease.Past {
+		t.Errorf("it is dated %v", l.Sent)
+	}
+}

@@ -64,13 +64,14 @@ type Input struct {
 	SinceSent time.Duration // since this side last sent data, or else since the handshake
 	SinceAck  time.Duration
 	LeastTrip time.Duration
-	Resent    bool // this side has had to send something again
+	Resent    int // segments that this side has had to send again
 
-	Unanswered int // probes, or copies of one segment, since the other side was last heard
+	Unanswered int           // probes, or copies of one segment, since the other side was last heard
+	Resending  time.Duration // for so long at least, one segment has gone unacknowledged
 }
 
-// Silence returns for how long nothing has come from the other side.
-func (in Input) Silence() time.Duration { return min(in.SinceAck, in.SinceData) }
+// Silence returns for how long the other side has sent nothing, or has seemed to receive nothing.
+func (in Input) Silence() time.Duration { return max(min(in.SinceAck, in.SinceData), in.Resending) }
 
 // Input is zero for anything but TCP.
 func (i Inspector) Input() Input { return inputQuery.ask(i) }
