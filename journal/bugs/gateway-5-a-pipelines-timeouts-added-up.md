@@ -1,5 +1,7 @@
 # gateway-5. A pipeline's timeouts added up, and go-redis ran it twice
 
+**Mended for pipelines of up to 1 MiB.**
+
 **Found by** a model that tested the clients and the proxy of d0d74786.
 
 **How it showed.** With some groups down, a pipeline of 2,000 holds and 20 `MGET`s took 7.6 s at the proxy. go-redis resent it after 5 s, and up to 2,351 winners were told that they had lost.
@@ -29,12 +31,15 @@ The proxy's receive buffer is now fixed, since Linux may grow it to 32 MiB, and 
 | 1,000,000 `INCR`s of one key | 3.4 s | 3.6 s |
 | 25,000 `SET`s of 4 KB | 1.3 s | 0.9 s |
 
-**A pipeline of several MiB** that was served steadily still looked like a bulk load, and could outlast its library's timeout. The two differ in one thing: a library begins with `HELLO` or `CLIENT SETINFO`, and `redis-cli --pipe` does not.
-So once such a connection has sent a plain write, the ledger makes no guesses, and a burst has one timeout however long it is. The reader gives the client's process 40 ms to go on, as on a Unix socket.
-A library that loads in bulk through the proxy must now send pipelines that take under 2.5 s. Judging by whether the client reads its replies was argued and dropped: with large values, its kernel holds the replies to 50 MB.
+**What remains.** A pipeline of several MiB that is served steadily can outlast a library's timeout. The library's resend is then a new write, as in [history-16](history-16-the-guide-let-libraries-resend.md).
 
-**What no server can mend.** A server does not know its client's timeout, and a slow link can make any pipeline outlast it. A library without a handshake also sends the very bytes of a bulk load.
-What such a library resends is a new write, as in [history-16](history-16-the-guide-let-libraries-resend.md). The same holds at nodes, which have no timeout.
+We built a fix: on a connection that had sent `HELLO` and a plain write, a burst had one timeout however long it was. It refused such tails, and was [taken back](cuts-1-one-hiccup-refused-a-stream-for-good.md).
+A shared connection with 8,000 commands in flight also never lets its socket run empty. After 2.5 s, a healthy cluster refused all of its commands for good, though none was older than 0.3 s.
 
-**Tests.** TestEveryPieceOfAPipelineIsTimedFromWhenItCame and TestALibrarysPipelineHasOneTimeoutHoweverLongItIs. For the ledger, TestInputThatWaitsUnreadIsTimedFromItsOwnArrival and TestABulkLoadIsTimedFromWhenItsLastMegabyteBegan.
+**Why no rule can serve both.** The two clients send the same bytes at the same times. They differ only in whether they read the replies, and TCP hides that until the client's buffer is full, which takes about 25,000 `OK`s.
+Nor does a server know its client's timeout. Refusing once that buffer is seen to be full would catch pipelines of small commands, and was not tried.
+
+**Tests.** TestEveryPieceOfAPipelineIsTimedFromWhenItCame. For the ledger, TestInputThatWaitsUnreadIsTimedFromItsOwnArrival and TestABulkLoadIsTimedFromWhenItsLastMegabyteBegan.
 TestADelayCoversWaitsThatOverlap went with its mechanism; TestAPipelinesTimeoutsDoNotAddUpInAProxy keeps its scenario.
+
+**Expected to fail:** TestALibrarysPipelineHasOneTimeoutHoweverLongItIs

@@ -47,7 +47,7 @@ The next write of each connection was served every time.
 - **A cut that ends within half a second of the first lost probe** gives exactly the packets of one lost answer. A node can refuse after both, or after neither. Refusing after both is the first design, at 5% of all idle clients' writes. With the repeats and the timers' slack, these two cases reach to about 1.7 s.
 - **A relay that holds bytes** answers the probes itself.
 
-A client's machine that stands still for over about 0.7 s can look cut off. A cut is also missed while the node itself is frozen, or while the client's window is shut, since TCP then probes ever more rarely. `REQ` is safe in all of these cases.
+A client's machine that stands still for over about 0.7 s can look cut off. [cuts-2](cuts-2-long-cuts-went-unnoticed.md) has the cases of a handshake, a frozen node and a shut window. `REQ` is safe in all of these cases.
 
 Two ways to catch more of the short cuts were argued, and not built: pooling the evidence of all connections from one address, and trusting one lost probe on a network that has lately lost none. Each takes a client machine's pause of 200 ms for a cut.
 

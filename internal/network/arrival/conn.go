@@ -41,7 +41,6 @@ type Conn struct {
 	net.Conn
 	BeforeWait func() // is called before the reader waits for anything but input
 	Timed      bool   // [Conn.Came] will be asked
-	Impatient  bool   // its client may time a whole burst as one pipeline, so [Conn.Came] must too
 
 	watch  *Watch
 	kernel socket.Inspector
@@ -97,7 +96,7 @@ func (w *Watch) Wrap(sock net.Conn) *Conn {
 	if in.LeastTrip != 0 { // it may have waited to be accepted
 		c.empty = ago(now, in.SinceSent)
 		c.lastRead = c.empty
-		w.prober.add(c)
+		w.prober.add(c, in)
 	}
 	c.left, c.ledger.date = c.lastRead, min(c.lastRead, w.Pulse(now).Unnoticed(now))
 	if in.Resent > 0 { // a cut may have come in the handshake, when the client could already send
@@ -172,7 +171,7 @@ func (c *Conn) noteInput(n int, filled bool) {
 	}
 	if c.Timed && !b.open {
 		c.ledger.restart(c.watch.Pulse(now).Unnoticed(now))
-	} else if c.Timed && !c.Impatient {
+	} else if c.Timed {
 		c.ledger.guess(now, c.kernel.Unread()+longestPipeline)
 	}
 	switch {
@@ -227,9 +226,8 @@ func (c *Conn) awaitMore() bool {
 }
 
 // awaitWriter is awaitMore for a Unix socket. There it is the client's process that keeps the rest, and must run to send it.
-// So it does with a pipeline that is larger than TCP's buffers.
 func (c *Conn) awaitWriter() bool {
-	if _, local := c.Conn.(*net.UnixConn); !local && !c.Impatient || c.burst.bytes-c.burst.drained < windowFull {
+	if _, local := c.Conn.(*net.UnixConn); !local || c.burst.bytes-c.burst.drained < windowFull {
 		return false
 	}
 	c.burst.drained = c.burst.bytes

@@ -250,24 +250,19 @@ func TestInputThatComesWithAHandshakeHasTheDateOfItsLastRead(t *testing.T) {
 
 // The client is never blocked, and sends each batch when the last has been read.
 func TestASteadyStreamGetsNewDatesAfterOneDelay(t *testing.T) {
-	for _, network := range []string{"tcp", "unix"} {
-		t.Run(network, func(t *testing.T) {
-			client, accept := connect(t, network)
-			c := accept()
-			c.Timed, c.Impatient = true, true
-			batch := make([]byte, windowFull)
-			client.Write(batch)
-			time.Sleep(overBound)
-			delayed := Now()
-			c.BeforeWait = func() { time.AfterFunc(precision, func() { client.Write(batch) }) }
-			for reads := 0; c.Came() < delayed; reads++ {
-				if reads > 300 {
-					t.Fatal("new commands are still timed from before the delay")
-				}
-				if next(t, c, 1<<20); !c.Pending() {
-					client.Write(batch[:1])
-				}
-			}
-		})
+	client, accept := connect(t, "unix")
+	c := accept()
+	batch := make([]byte, windowFull)
+	client.Write(batch)
+	time.Sleep(overBound)
+	delayed := Now()
+	c.BeforeWait = func() { time.AfterFunc(precision, func() { client.Write(batch) }) }
+	for reads := 0; next(t, c, 1<<20).Sent < delayed; reads++ {
+		if reads > 200 {
+			t.Fatal("new commands are still dated before the delay")
+		}
+		if !c.Pending() {
+			client.Write(batch[:1])
+		}
 	}
 }

@@ -82,7 +82,6 @@ func (c *Conn) Look() {
 	switch {
 	case backlog < windowFull:
 		c.ledger.note(now, unread)
-	case c.Impatient:
 	case now-c.lastRead < standstill:
 		// The next read will tell whether this is a standstill.
 	default:

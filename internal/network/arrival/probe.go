@@ -103,13 +103,17 @@ type probed struct {
 	nextLook time.Duration
 	doubted  time.Duration // when a probe was first seen to have no answer, or 0
 	repeated int           // probes, since answerGap after that
+
+	// As of the last look.
+	heard   time.Duration
+	deficit int32
 }
 
-func (p *prober) add(c *Conn) {
+func (p *prober) add(c *Conn, in socket.Input) {
 	c.kernel.ProbeOften()
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.added = append(p.added, probed{kernel: c.kernel, cuts: c.cuts, nextLook: Now() + socket.ProbeEvery})
+	p.added = append(p.added, probed{kernel: c.kernel, cuts: c.cuts, nextLook: Now() + socket.ProbeEvery, heard: c.lastRead, deficit: in.Deficit})
 }
 
 func (p *prober) run(ctx context.Context) {
@@ -139,6 +143,10 @@ func (p *prober) run(ctx context.Context) {
 // only probes that the kernel has sent, so a delay of this process or machine makes no cut.
 func (c *probed) look(in socket.Input, now time.Duration) (again bool) {
 	heard, forAnswer := now-in.Silence(), lease.Beat+min(in.LeastTrip, lease.LongestTrip)
+	if now-c.nextLook > socket.ProbeEvery && in.Deficit-c.deficit > 1 { // a cut may have come and gone while this process stood still
+		c.cuts.begin(c.heard, heard)
+	}
+	c.heard, c.deficit = heard, in.Deficit
 	c.cuts.noteHeard(heard)
 	if heard > c.doubted-answerGap {
 		c.doubted = 0

@@ -68,6 +68,7 @@ type Input struct {
 
 	Unanswered int           // probes, or copies of one segment, since the other side was last heard
 	Resending  time.Duration // for so long at least, one segment has gone unacknowledged
+	Deficit    int32         // segments without data that have left, less all that have come. It rises with each lost probe
 }
 
 // Silence returns for how long the other side has sent nothing, or has seemed to receive nothing.
