@@ -23,5 +23,5 @@ The group of an unread command is not known, so any group's election counts. `NO
 
 **Cost.** At the hard limit, each election refuses the large commands that are waiting, also those of other groups.
 
-**Test.** TestALargeWriteHasAPromptVerdictAtTheHardLimit was expected to fail. It timed the answer, which a loaded machine would upset. It now sets the ordinary wait beyond the test's end, so only the election can bring the answer, and it also demands the verdict from `CANCEL`. It fails without the fix.
-No failover at the hard limit was run on real processes.
+**Test.** TestALargeWriteHasAPromptVerdictAtTheHardLimit was expected to fail. It timed the answer, which a loaded machine would upset. It now sets the ordinary wait beyond the test's end, so only the election can bring the answer, checks the deadline that the node has set against the two timeouts, and demands the verdict from `CANCEL`. It fails without the fix.
+A model that did not write the fix ran a failover at the hard limit on real processes. All were answered 0.4 s after the kill, against 6.6 s before.

@@ -28,7 +28,7 @@ The client also notes which nodes say that they know of no leader. It lets such 
 If a group serves again under the same leader, a write that was turned away can wait for two more election timeouts. Speed was not measured.
 
 At the hard limit, a further group could take those 16 KiB and then wait too, and the connection was not read for as long as it did. A command that has been begun cannot be given back, and to give each group its own 16 KiB would let 30,000 connections to 64 groups hold 29 GiB.
-So such a connection is now read on, and its commands get `NOTREADY` at once, which sends them to another node (`lostSmallRoom`). TestAConnectionWhoseSmallRoomIsHeldByWaitingGroupsIsStillAnswered hangs without that. It was a case of the marked test, which demanded that the write be executed.
+So such a connection is now read on, and its commands get `NOTREADY` at once, which sends them to another node (`lostSmallRoom`). TestAConnectionWhoseSmallRoomIsHeldByWaitingGroupsIsStillAnswered hangs without that. The marked test keeps that case, since it demands that the write be executed.
 
 **What is left.** The other groups can be held up for one election timeout, if the waiting group has a leader. TestGroupsThatWaitNeverHoldUpAnother shows that, and is expected to fail.
 The commands come in one stream, so the node must keep, refuse or not read the next one for that group. To keep all has no bound. Until that timeout has passed, the group looks like one that is only slow, so to refuse sooner would refuse every large pipeline.

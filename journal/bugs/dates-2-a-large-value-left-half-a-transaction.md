@@ -14,7 +14,7 @@ A script that handles such a refusal with `pcall`, and succeeds, stops nothing. 
 | Refuse a script's large argument when it is queued | It may be valid, and a script can build a large value from small ones. |
 | Abort for any script that fails | The manual promises Redis's behaviour for a script's own errors. |
 
-**Cost.** Such an `EXEC` gives one error in place of an array. A script that uses a library which Verdict's Lua lacks still fails alone, as does one with a typing mistake: both only read an unknown global.
+**Cost.** Such an `EXEC` gives one error in place of an array. A script that fails at one of the listed differences from Redis's Lua, such as a missing library or `#!lua`, still fails alone, like one with a typing mistake.
 
 **Tests.** TestACommandBeyondALimitAbortsItsTransaction, and TestAScriptBeyondALimitAbortsItsTransaction, which was expected to fail and now has seven cases.
 

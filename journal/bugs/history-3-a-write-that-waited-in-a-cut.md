@@ -43,7 +43,7 @@ The kernel's figure covers both ends of each connection. An idle connection also
 
 The next write of each connection was served every time.
 
-- **A cut of under a second can lie between two probes.** Linux sends none sooner, and RESP2 has no bytes that a server may send unasked. The node then gets exactly the packets of a client that wrote later.
+- **A cut of under a second can lie between two probes.** Linux sends none sooner, and RESP2 has no bytes that a server may send unasked. The node then gets exactly the packets of a client that wrote later. RESP3's pushes could probe more often, which was not tried.
 - **A cut that ends within half a second of the first lost probe** gives exactly the packets of one lost answer. A node can refuse after both, or after neither. Refusing after both is the first design, at 5% of all idle clients' writes. With the repeats and the timers' slack, these two cases reach to about 1.7 s.
 - **A relay that holds bytes** answers the probes itself.
 

@@ -1,6 +1,6 @@
 # history-7. `TRIMMED` for changes that were still kept
 
-**Mended for a silence of up to 10 s.** For a longer one, no fix exists.
+**Mended for a silence of up to 10 s.** For a longer one, no fix exists while the feed is kept only in memory.
 
 **Who found it.** A model that checked recorded requests against the promises.
 
@@ -16,7 +16,7 @@ A `CHANGES` that has waited 5 s for this gets `REFUSED`. It used to get an empty
 **Why some bound must stay.** Take two runs in which only one replica has the changes, and falls silent. In the first it is dead, and in the second it returns at a time T. Until T, the other nodes and the reader see the same in both.
 A group serves with a minority dead, so in the first run the reader must at some time be told to list again, or its map stays stale for ever. Choose T later than that, and it is told the same in the second run.
 Another error code would change nothing: today's clients retry every other error for ever, and new ones would have to make the same choice. Copying the changes to each replica that restarts would make the case rarer, but the silence can begin before the copy.
-Only a feed on disk would end it for restarts, and a replica that is built from a snapshot would bring it back. The needless `TRIMMED` costs a listing. It leaves no gap unannounced, and the cursor works again once the replica is back.
+A feed that is stored with each snapshot, and travels with it, would end it. That needs a new format, adds up to `--feed-size` to the snapshots, and was not built. The needless `TRIMMED` costs a listing. It leaves no gap unannounced, and the cursor works again once the replica is back.
 
 **Tests.** TestAReplicaThatIsSilentOrBehindMayStillHaveTheChanges. TestAReaderDoesNotWaitForADeadReplicaForEver checks the bound.
 

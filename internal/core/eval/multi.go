@@ -35,7 +35,7 @@ func (e *Evaluator) multi(w command.Write) value.Value {
 		if t.stopped() {
 			return errTooMuchWork
 		}
-		beyond := t.beyond || v.Kind == value.TooLarge || t.scripts.Exceeded()
+		beyond := t.beyond || v.Kind == value.TooLarge
 		if beyond && v.Failed() && t.rules.Level >= cluster.AbortLevel {
 			return value.ErrorOf("ERR the transaction changed nothing, because one of its commands is beyond what Verdict can do: " + v.Message())
 		}

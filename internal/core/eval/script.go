@@ -37,7 +37,9 @@ func runScript(t *Tx, args [][]byte, readOnly bool) value.Value {
 	if len(s.Keys) > 0 {
 		host.slot = cluster.Slot(s.Keys[0])
 	}
-	return lua.Run(s, host, &t.scripts)
+	reply := lua.Run(s, host, &t.scripts)
+	t.beyond = t.scripts.MetLimit() || t.beyond
+	return reply
 }
 
 const noSlot = -1

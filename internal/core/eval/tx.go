@@ -26,7 +26,7 @@ type Tx struct {
 	fetched  command.Items
 	scripts  lua.Budget
 
-	beyond bool // a script's command was refused, and Redis might have run it
+	beyond bool // a script was refused something that Redis might have done
 }
 
 func (t *Tx) begin(view kv.View, asOf int64) {

@@ -52,6 +52,7 @@ type Budget struct {
 	checkAt, reported      int // steps
 
 	exceeded string              // says which limit, once one is
+	metLimit bool                // a script has, of those that pcall can catch
 	programs map[string]*program // that have been paid for, by source
 	spared   int                 // steps that were charged for compiling what the cache had
 }
@@ -161,5 +162,8 @@ func (b *buffer) add(s string) {
 
 func (b *buffer) String() string { return string(b.bytes) }
 
-// Exceeded reports whether a script has been stopped at a limit.
-func (b *Budget) Exceeded() bool { return b.exceeded != "" }
+// MetLimit reports whether scripts are stopped at a limit, or one has had an error for a limit since the last call.
+func (b *Budget) MetLimit() (met bool) {
+	met, b.metLimit = b.exceeded != "" || b.metLimit, false
+	return met
+}

@@ -37,7 +37,7 @@ func (e *encoder) value(v any, depth int) {
 		e.string(v)
 	case *table:
 		if depth == maxDepth {
-			e.fail("Cannot serialise, excessive nesting (%d)", depth+1)
+			e.failAtLimit("Cannot serialise, excessive nesting (%d)", depth+1)
 		}
 		if n := e.arrayLength(v); n > 0 {
 			e.array(v, n, depth+1)
@@ -157,7 +157,7 @@ func (d *decoder) take(token string) (found bool) {
 func (d *decoder) value(depth int) any {
 	d.step(callSteps)
 	if depth > maxDepth {
-		d.fail("Found too many nested data structures (%d)", depth)
+		d.failAtLimit("Found too many nested data structures (%d)", depth)
 	}
 	switch {
 	case d.take(`"`):

@@ -62,7 +62,7 @@ func (t *thread) call(callee any, args []any) (results []any) {
 	}
 	t.step(callSteps + len(args))
 	if t.depth == maxDepth {
-		t.fail("stack overflow: the limit is %d calls", maxDepth)
+		t.failAtLimit("stack overflow: the limit is %d calls", maxDepth)
 	}
 	t.depth++
 	if fn.builtin != nil {

@@ -77,6 +77,12 @@ func (t *thread) fail(format string, args ...any) {
 	panic(thrown{t.where() + fmt.Sprintf(format, args...)})
 }
 
+// failAtLimit is fail for what Redis would do.
+func (t *thread) failAtLimit(format string, args ...any) {
+	t.metLimit = true
+	t.fail(format, args...)
+}
+
 func (t *thread) where() string { return fmt.Sprintf("user_script:%d: ", t.line) }
 
 // BugPrefix begins the reply of a script that has met a bug in this package. A panic would stop every replica, at every start.

@@ -73,7 +73,7 @@ func (m *matcher) capturedOrWhole(start, end int) []any {
 
 func (m *matcher) match(s, p, depth int) (end int) {
 	if depth > maxDepth {
-		m.fail("pattern too complex")
+		m.failAtLimit("pattern too complex")
 	}
 	for s >= 0 {
 		m.step(1)

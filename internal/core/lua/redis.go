@@ -152,10 +152,10 @@ func (t *thread) tableReply(tb *table, depth int) value.Value {
 		return value.WithBody(value.Status, []byte(oneLine(text)))
 	}
 	if !t.unrevised && isRESP3(tb) {
-		t.fail("a reply cannot be a double, map, set, big_number or verbatim_string: scripts have only RESP2")
+		t.failAtLimit("a reply cannot be a double, map, set, big_number or verbatim_string: scripts have only RESP2")
 	}
 	if depth == maxReplyDepth {
-		t.fail("the reply has arrays nested over %d deep", maxReplyDepth)
+		t.failAtLimit("the reply has arrays nested over %d deep", maxReplyDepth)
 	}
 	var body []byte
 	for _, element := range tb.array {

@@ -38,6 +38,13 @@ func TestALargeWriteHasAPromptVerdictAtTheHardLimit(t *testing.T) {
 		}
 	})
 	c.want("-" + string(errNoRoomToRun))
+	r.eachConn(func(c *conn) {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if wait := c.shortage.due + recheckEvery - r.lastElection.Load().at; wait > 2*r.cfg.ElectionTimeout {
+			t.Errorf("the write may wait for %v after the election", wait)
+		}
+	})
 	c.expect("CANCEL a "+testID(1), "[not-applied …")
 }
 

@@ -256,19 +256,32 @@ func TestAConnectionWhoseSmallRoomIsHeldByWaitingGroupsIsStillAnswered(t *testin
 	}
 }
 
-// Group 0 has a leader, and has been silent for less than an election timeout. Group 2 serves.
+// Groups 0 and 1 wait, and group 2 serves. These are the cases in which its write is still held up, or refused.
 func TestGroupsThatWaitNeverHoldUpAnother(t *testing.T) {
 	const room = 64 << 10
-	t.Parallel()
-	marked := mark.OpenBug(t, "W4", "was held up")
-	r := start(t, func(s *Server) { s.budget.perConn, s.cfg.ElectionTimeout = room, testTimeout })
-	c := r.dialTagged()
-	r.with(func() { r.stalled[0] = true })
-	c.send(times(2*room/callCost, "INCR "+keyOf(0))...)
-	c.send("SET " + keyOf(2) + " 1")
-	for began := time.Now(); r.get(&r.executed) == 0; time.Sleep(10 * time.Millisecond) {
-		if time.Since(began) > time.Second {
-			marked.Fatal("the write for a group that serves was held up")
-		}
+	fill := times(2*room/callCost, "INCR "+keyOf(0))
+	for name, test := range map[string]struct {
+		timeout time.Duration
+		prepare func(*testing.T, *rig, *client)
+	}{
+		"before an election timeout has passed": {testTimeout, func(_ *testing.T, _ *rig, c *client) { c.send(fill...) }},
+		"when a second group begins to wait at the hard limit on memory": {2 * testTimeout, func(t *testing.T, r *rig, c *client) {
+			r.waitInTurnAtTheHardLimit(t, c)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			marked := mark.OpenBug(t, "W4", "was held up")
+			r := start(t, func(s *Server) { s.budget.perConn, s.cfg.ElectionTimeout = room, test.timeout })
+			c := r.dialTagged()
+			r.with(func() { r.stalled[0], r.stalled[1] = true, true })
+			test.prepare(t, r, c)
+			c.send("SET " + keyOf(2) + " 1")
+			for began := time.Now(); r.get(&r.executed) == 0; time.Sleep(10 * time.Millisecond) {
+				if time.Since(began) > time.Second {
+					marked.Fatal("the write for a group that serves was held up")
+				}
+			}
+		})
 	}
 }
