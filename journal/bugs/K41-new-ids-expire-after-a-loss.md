@@ -21,7 +21,7 @@ The surviving states are equal, and so are the bytes of `REQ id …`. The first 
 
 ## Later
 
-**How it showed.** After the minute, an idle Go client's first `WithID` write still got `EXPIRED`, in 2 runs of 4. By reading, an idle proxy did the same to any `REQ`.
+**How it showed.** After the minute, an idle Go client's first `WithID` write still got `EXPIRED`, in 2 runs of 4. By reading, an idle proxy could do the same to any `REQ`, but one run on real processes did not show that.
 
 **Cause.** Without the caller's `Since`, the client names the term that it knows, which was from before the loss.
 
