@@ -144,7 +144,8 @@ func (p *prober) run(ctx context.Context) {
 func (c *probed) look(in socket.Input, now time.Duration) (again bool) {
 	heard, forAnswer := now-in.Silence(), lease.Beat+min(in.LeastTrip, lease.LongestTrip)
 	if now-c.nextLook > socket.ProbeEvery && in.Deficit-c.deficit > 1 { // a cut may have come and gone while this process stood still
-		c.cuts.begin(c.heard, heard)
+		c.cuts.begin(c.heard, now)
+		c.cuts.noteHeard(now)
 	}
 	c.heard, c.deficit = heard, in.Deficit
 	c.cuts.noteHeard(heard)

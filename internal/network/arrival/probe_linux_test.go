@@ -100,7 +100,7 @@ func TestTheFirstWriteAfterACutInTheHandshakeIsLate(t *testing.T) {
 func TestACutDuringAPauseIsFoundByItsLostProbes(t *testing.T) {
 	for lost, isCut := range []bool{false, false, true} {
 		c := probed{cuts: new(cuts), nextLook: socket.ProbeEvery}
-		c.look(socket.Input{Deficit: int32(lost)}, 5*time.Second)
+		c.look(socket.Input{Deficit: int32(lost), Unanswered: lost, SinceAck: 3 * time.Second, SinceData: time.Minute}, 5*time.Second)
 		if last := c.cuts.last.Load(); (last != nil) != isCut || isCut && last.To != 5*time.Second {
 			t.Errorf("after %d lost probes, the cut is %v", lost, last)
 		}
