@@ -1,6 +1,6 @@
 # K26. Verdicts are late if a hundred groups elect at a starved node
 
-**Open, and no test shows it.** The simulator charges no processor time for an election. [K25](K25-an-election-among-starved-voters.md)'s test shows what such stalls do, but not that elections cause them.
+**Expected to fail:** TestANewLeaderOutlastsALongSilenceFromItsWork.
 
 **Found by** a model that listed the failures which the journal and the documents already showed.
 
@@ -8,4 +8,6 @@
 
 **Cause.** The node with the newest logs wins most groups. That work makes it silent for 100 to 300 ms, and it is replaced.
 
-**Not mended,** and nothing further was tried.
+**Partly mended.** In its first two election timeouts, a leader whose node is known to be starved is not replaced on suspicion, and it times out only after 400 ms of silence: see [history-13](history-13-late-verdicts-with-many-holds-pending.md) and [starved-1](starved-1-slow-was-taken-for-cut-off.md). The first case was not run again.
+
+**The test** shows what is left: a node whose starvation begins with the election looks frozen. To wait for it would slow the replacement of every second leader, which TestASecondLeaderIsReplacedAsQuickly forbids.

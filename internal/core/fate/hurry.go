@@ -11,9 +11,13 @@ import (
 )
 
 // A proposal whose verdict is due waits behind no other work. It goes to the front of the ledger, and
-// its cancellation goes in its place if it might be much work itself. Origins say which are due, and when.
+// its cancellation goes in its place if it might be much work itself, or the log has no time for its bytes.
+// Origins say which are due, and when.
 // Those are always the first of their stream, so each stream keeps its order.
 // See journal/bugs/history-9-verdicts-waited-behind-scripts.md.
+
+// worthCancelling is the size above which a write takes much more of the log than its cancellation.
+const worthCancelling = 128
 
 // noteDue takes in what f says of the proposals of s that will be due.
 func (l *Ledger) noteDue(s *stream, f *message.Forward) {
@@ -23,7 +27,7 @@ func (l *Ledger) noteDue(s *stream, f *message.Forward) {
 	if at := l.w.Now.Running + f.DueIn; s.due == 0 || at < s.dueAt {
 		s.dueAt = at
 	}
-	s.due = max(s.due, f.Due)
+	s.due, l.caughtUntil = max(s.due, f.Due), l.w.Now.Running+l.w.ElectionTimeout
 	if !slices.Contains(l.pressed, s) {
 		l.pressed = append(l.pressed, s)
 	}
@@ -33,7 +37,8 @@ func (l *Ledger) noteDue(s *stream, f *message.Forward) {
 // What has only waited for the leader to become ready is none.
 func (l *Ledger) hurry() {
 	l.ready = cmp.Or(l.ready, l.w.Now.Running)
-	isDue := func(s *stream) bool { return s.dueAt <= l.w.Now.Running }
+	allDue := l.settling() && l.after(10) <= l.w.Now.Running // a large forward is long on its way
+	isDue := func(s *stream) bool { return allDue || s.dueAt <= l.w.Now.Running }
 	if !slices.ContainsFunc(l.pressed, isDue) {
 		return
 	}
@@ -45,8 +50,9 @@ func (l *Ledger) hurry() {
 		return
 	}
 	var front, back []*Batch
+	room := l.roomInTime()
 	for _, b := range l.batches[first:] {
-		due, rest := l.divide(b, func(c claim) bool { return c.Serial <= c.stream.due && isDue(c.stream) })
+		due, rest := l.divide(b, &room, func(c claim) bool { return c.Serial <= c.stream.due && isDue(c.stream) })
 		if due != nil {
 			front = append(front, due)
 		}
@@ -58,8 +64,8 @@ func (l *Ledger) hurry() {
 	l.pressed = slices.DeleteFunc(l.pressed, isDue)
 }
 
-// divide returns two batches in place of b. One that would be empty is nil.
-func (l *Ledger) divide(b *Batch, isDue func(claim) bool) (due, rest *Batch) {
+// divide returns two batches in place of b. One that would be empty is nil. The writes that are due use up room, in bytes.
+func (l *Ledger) divide(b *Batch, room *int, isDue func(claim) bool) (due, rest *Batch) {
 	if b.Change || !slices.ContainsFunc(b.claims, isDue) {
 		return nil, b
 	}
@@ -72,9 +78,12 @@ func (l *Ledger) divide(b *Batch, isDue func(claim) bool) (due, rest *Batch) {
 		if isDue(claims[0]) {
 			to = due
 		}
-		if to == due && mayBeHeavy(w) {
+		if to == due && (mayBeHeavy(w) || len(w) > max(*room, worthCancelling)) {
 			l.w.Mark("forward.cancelled")
 			w = w.Cancellation()
+		}
+		if to == due {
+			*room -= machine.WriteOverhead + len(w)
 		}
 		to.Entry, to.claims, claims = to.Entry.With(id, w), append(to.claims, claims[0]), claims[1:]
 		to.size += machine.WriteOverhead + len(w)

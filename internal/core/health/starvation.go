@@ -3,6 +3,8 @@ package health
 import (
 	"math"
 	"time"
+
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
 // A starvation is the processor time that this node has lately been denied, for each second that it has had.
@@ -40,4 +42,18 @@ func (p *peer) stalled(now time.Duration) float64 {
 		return p.absence
 	}
 	return max(p.absence, p.starved)
+}
+
+func (m *Monitor) eitherStarved(p *peer) bool {
+	return max(p.starved, m.starvation.share(m.elapsed)) > stallLimit
+}
+
+// TurnTime returns how much longer than usual a replica on node may go unheard, because that node or this one is starved.
+// A node answers pings at once, and its replicas only in their turns. Once the pings too have gone unanswered for long, it is zero.
+func (m *Monitor) TurnTime(node cluster.NodeID) time.Duration {
+	p := m.peer(node)
+	if p == nil || !m.eitherStarved(p) || m.SinceEcho(node) >= m.patience()+m.ceiling {
+		return 0
+	}
+	return starvedTurn * m.ceiling
 }

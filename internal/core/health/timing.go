@@ -29,6 +29,8 @@ const (
 	longestRepair      = 5 * time.Second
 	congestionHalfLife = 2 * time.Second
 
+	starvedTurn = 5 // election timeouts; see TurnTime
+
 	// See slowness.
 	lagLasts      = time.Second // at a slowness of 1; at 4, a quarter of that
 	leastPeriod   = 75 * time.Millisecond

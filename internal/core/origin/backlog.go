@@ -3,6 +3,7 @@ package origin
 import (
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/core/fate"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/flow"
@@ -20,8 +21,7 @@ const (
 	// cancelCost is the work in a cancellation, as package flow counts it.
 	cancelCost = 2
 
-	// A shorter election timeout cancels no sooner, since a credit's span does not shrink with it.
-	leastBacklogTimeout = 200 * time.Millisecond
+	leastBacklogTimeout = fate.LeastBacklogTimeout
 )
 
 // watchBacklog begins to cancel at the last moment at which that gives every verdict in time.

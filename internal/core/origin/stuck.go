@@ -46,6 +46,8 @@ func (ws *writes) cancelStuck() {
 	case ws.silence.resends >= stuckResends && ws.w.Since(ws.silence.since) >= limit:
 	case ws.cancelling && ws.cutoff > v.elected && v.Leader != ws.w.Self: // see cancelAgeing
 		limit = ws.w.Since(ws.cutoff)
+	case ws.cancelling && ws.w.Since(ws.silence.since) >= max(ws.w.ElectionTimeout, leastBacklogTimeout): // a backlog is due, and has no time for relays
+		limit = ws.w.Since(v.elected) - ws.w.ElectionTimeout/4
 	default:
 		return
 	}

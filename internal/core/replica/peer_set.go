@@ -51,7 +51,11 @@ func (ps *peerSet) noteLaggards(now time.Duration, last uint64) {
 }
 
 func (ps *peerSet) active(id cluster.ReplicaID) bool {
-	return id == ps.id || ps.w.Since(ps.of(id).heard) < ps.w.Patience()
+	if id == ps.id {
+		return true
+	}
+	unheard := ps.w.Since(ps.of(id).heard)
+	return unheard < ps.w.ElectionTimeout || unheard < ps.w.PatienceWith(ps.net.nodeOf(id))
 }
 
 // healthy reports whether the leader can count on member id.

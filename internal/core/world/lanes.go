@@ -31,6 +31,11 @@ func (w *World) Backlog(route message.Route, lane message.Lane) Backlog {
 // Patience returns for how long a member may go unheard before it counts as out of reach.
 func (w *World) Patience() time.Duration { return w.ElectionTimeout + w.Health.Stretch() }
 
+// PatienceWith is Patience for the member on node, which may be waiting for a processor.
+func (w *World) PatienceWith(node cluster.NodeID) time.Duration {
+	return w.Patience() + w.Health.TurnTime(node)
+}
+
 // leastQueue is what a lane may hold before it has shown its speed.
 const leastQueue = 256 << 10
 

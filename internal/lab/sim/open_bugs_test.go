@@ -31,15 +31,31 @@ func (s *stage) failOverWith(count, size int, perByte time.Duration) {
 
 // The links carry 80 Mbit/s, where the guarantees ask for about 50.
 func TestVerdictsArePromptWithManyHoldsPendingOnFullLinks(t *testing.T) {
-	tell(mark.OpenBug(t, "history-13", lateVerdict), 5, func(s *stage) {
+	tell(t, 5, func(s *stage) {
 		s.failOverWith(20_000, 384, 100*time.Nanosecond)
 	})
 }
 
 // The links carry 125 Mbit/s.
 func TestVerdictsArePromptWithLargeValuesPending(t *testing.T) {
-	tellTimes(mark.OpenBug(t, "history-12", lateVerdict), 3, 5, func(s *stage) {
+	tellTimes(t, 3, 5, func(s *stage) {
 		s.failOverWith(24, 1<<20, 64*time.Nanosecond)
+	})
+}
+
+// The links carry 50 Mbit/s.
+func TestVerdictsArePromptWithManyHoldsPendingOnTheNarrowestLinks(t *testing.T) {
+	tell(mark.OpenBug(t, "history-13", lateVerdict), 5, func(s *stage) {
+		s.reachDueLevel()
+		s.failOverWith(80_000, 384, 160*time.Nanosecond)
+	})
+}
+
+// The links carry 50 Mbit/s.
+func TestVerdictsArePromptWithLargeValuesPendingOnTheNarrowestLinks(t *testing.T) {
+	tell(mark.OpenBug(t, "history-12", lateVerdict), 5, func(s *stage) {
+		s.reachDueLevel()
+		s.failOverWith(24, 1<<20, 160*time.Nanosecond)
 	})
 }
 
@@ -96,9 +112,21 @@ func TestVerdictsArePromptThoughTheOtherVotersAreStarved(t *testing.T) {
 	})
 }
 
+// As below, but with no election.
+func TestAWriteSoonFindsTheRelayThatCarriesIt(t *testing.T) {
+	tell(mark.OpenBug(t, "K31", "the write is answered"), 5, func(s *stage) {
+		s.pass(2 * timeout)
+		s.lasting(setFor(&s.net.links[s.d.id][s.a.id].linkDelay, linkDelay{delay: 3 * time.Millisecond}))
+		for _, n := range []*node{s.a, s.b, s.c} {
+			s.dropLarge(n, s.leader)
+		}
+		s.within(4*timeout, "the write is answered", s.setLarge(s.a).answered)
+	})
+}
+
 // The origin's links to all voters but one drop large packets, and that one is the last to answer a probe.
 func TestVerdictsArePromptThoughRelaysDropLargePackets(t *testing.T) {
-	tell(mark.OpenBug(t, "K31", lateVerdict), 5, func(s *stage) {
+	tell(t, 5, func(s *stage) {
 		s.leader.crash(false)
 		winner := s.successor()
 		rest := except([]*node{s.a, s.b, s.c, s.d}, winner)
