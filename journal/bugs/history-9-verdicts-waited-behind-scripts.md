@@ -19,14 +19,20 @@ Its cancellations then waited in the same queue.
 Its tail had waited in its connection, so it reached the origin only after the election. A write now counts as caught from when the node read it. The proxy sends no script that still waits 1.25 timeouts after an election (`proxy/overdue.go`).
 The proxy was then in time in four failovers of four, though most of its answers were `NOTREADY`, which is no verdict.
 
-**A pipeline at a node is still late,** by up to 5.4 s. About a third of it was cancelled. The likely cause is that the rest was unread at the election, since the connection had no credit. Two more changes were built and dropped:
+**A pipeline at a node was still late,** by up to 5.4 s. About a third of it was cancelled. The rest was unread at the election, since the connection had no credit. Two more changes were built and dropped:
 
 | Change | Late, of 400 scripts in each failover |
 |---|---|
 | Input that follows a full read keeps that read's date, for three timeouts after an election | 597 of 1,600; the last after 3.1 s |
 | Also, a leader that has just cancelled one does not wait for a queue before the next | 344 of 1,200, with a few other writes; the last after 4.6 s |
 
-Neither kept the promise, and both cancel writes that no election caught. Why they missed was not traced. A node needs the true arrival time of unread input, as the proxy has.
+Neither kept the promise, and both cancel writes that no election caught.
+
+Now [a node reads such writes without credit](../208-a-deadline-in-every-queue.md), and its origin cancels them. That alone still ran most of the pipeline in one failover of ten.
+A trace showed one way: a read had ended exactly between two commands, so the rest looked new. So once a connection's script is caught, those that follow within two timeouts are too. Plain scripts are included.
+The marked test then passed 80 times of 80, beside another cluster on the same three cores. TestPlainScriptsStayCaughtThoughTheirInputRunsOutForAMoment holds the rule.
+
+**What is open.** A node that does not get to a script within those two timeouts runs it, as a starved one may. See also [ledger-2](ledger-2-late-behind-scripts-on-a-tagged-connection.md).
 
 **What else was considered.**
 

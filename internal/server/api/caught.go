@@ -49,20 +49,26 @@ func (e *elections) note(m *cluster.Map, now election) (found bool) {
 
 // takeUnread marks r if an election has caught it, and reports whether it goes in spite of the intake's decision.
 // A plain write is left alone: a bulk load would get errors at every change of leader, and its client has asked for no verdict.
+// Scripts are the exception, since a few hundred can take seconds. Once one is caught, so are those that follow it within two timeouts.
 func (c *conn) takeUnread(r *request.Request, next decision) bool {
-	if r.Kind != request.Write || r.ID.IsZero() || r.FailFast {
+	script := c.client.command.script != noScript
+	if r.Kind != request.Write || r.ID.IsZero() && !script || r.FailFast {
 		return false
 	}
 	e := &c.server.elections
 	latest := &(*e.latest.Load())[r.Group]
 	since, timeout := c.now-latest.at, max(latest.timeout, leastTimeout)
-	if c.intake.behindSince >= latest.at || since >= 2*timeout || e.taken.Load() >= mostUnread {
+	cameBefore := c.intake.behindSince < latest.at || script && c.intake.scriptCaught >= latest.at
+	if !cameBefore || since >= 2*timeout || e.taken.Load() >= mostUnread {
 		return false
 	}
 	if next == wait && since < timeout || next != take && c.intake.resending(c.now) {
 		return false
 	}
 	r.CaughtBy = latest.term
+	if script {
+		c.intake.scriptCaught = c.now
+	}
 	e.taken.Add(int64(r.Cost()))
 	return next != take
 }

@@ -38,6 +38,7 @@ type intake struct {
 	unread              time.Duration // for how long the latest input waited for a loop, which is a part of the node's queue
 
 	behindSince  time.Duration // when the first request was read since the input last ran out between two commands, or zero
+	scriptCaught time.Duration // when it last read a script that an election had caught
 	waitingSince time.Duration // when input was first left waiting, or zero if it has since been emptied
 	resends      int
 	resent       time.Duration // the latest
