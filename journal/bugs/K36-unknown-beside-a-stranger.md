@@ -8,6 +8,14 @@
 
 **Cause.** A node dials only about 25 strangers before its answer is due, so that searches cannot swamp a large cluster.
 
-**Not mended,** and nothing further was tried.
+**Not mended.** Until a node has dialled a stranger, it hears the same whether or not that one is its way. So a search that is never wrong dials every node before each `unknown`, and only its pace can be chosen.
+
+| Pace | Result |
+|---|---|
+| The present one, but `unknown` waits until every node has had a turn (built, and not kept) | With 64 simulated nodes, the write committed after 705 ms, and a node that was really cut off said `unknown` after 917 ms. |
+| The same, with 320 nodes (computed) | The budget allows 64 dials, and then ten a second. Every cut-off node would keep its writes silent for 26 s. |
+| All within two timeouts (argued) | After an outage of the network, that is the 100,000 handshakes of [journal 97](../97-a-budget-for-searching.md). |
+
+The first doubles the wait in every real cut, and helps no cluster of the size at which this matters. A needless `unknown` is still true, and another node settles that ID.
 
 **The test** has 64 simulated nodes.

@@ -14,7 +14,20 @@ The proofs need no change: `rejoin` allows the larger quorum at any time, and `t
 
 **Cost.** A missing voter gets its grace period in all, and no longer in one piece.
 
-**On real processes** the script still fails. In the run whose logs were read, groups elected again within about a second, but starved leaders kept giving up. In two runs, the last verdict came after 6.0 and 7.9 s. No node said `unknown`; the proxy and the Go client did, at their own timeouts.
+**That was not enough.** On real processes, groups now elected again within about a second, but their leaders kept giving up, and the last verdicts came after 6.0 and 7.9 s. The nodes answered pings. Their shards were behind with 64 elections and backlogs, and each new election added to that.
+
+| Two cold starts, one run each; the clients had other cores | Leaders that gave up | Late verdicts | The last |
+|---|--:|--:|--:|
+| That fix alone | 211 | 6,043 of 7,189 | 6.95 s |
+| A. Five timeouts for every member, always (a trial) | 0 | 3,064 of 3,453 | 2.02 s |
+| B. Three for a member that answers pings, for a grace period after a cold election | 0 | 2,236 of 3,373 | 1.96 s |
+| C. The same, unless its replica shows that it is of no use | 19 | 3,244 of 3,732 | 2.78 s |
+| **D. More timeouts for a node that answers pings and is starved** | 0 | 3,432 of 3,884 | 2.97 s |
+| C and D | 0 | 2,932 of 3,289 | 3.60 s |
+
+B failed three stories, in which a node answered pings while its replica was frozen or heard no leader. C passed them. But D had been built meanwhile, for [other starved nodes](K26-many-elections-at-a-starved-node.md), and C added nothing to it, so C was dropped.
+
+The script still fails: no leader gives up, and the nodes need that long for their backlogs. No node said `unknown` in any of the eight runs. The proxy and the Go client did, at their own timeouts.
 
 **Tests.** TestAStallAfterAColdElectionCostsNoSecondGracePeriod has lost its mark. It and TestStallsDoNotBeginTheGracePeriodAgain fail without the fix.
 
