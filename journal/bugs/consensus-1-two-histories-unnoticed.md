@@ -24,6 +24,9 @@ A running hash would not do, since the group would have to keep it for every ind
 A leader also knows how far its own reign can have come. At first it went by its commit index, and seed 3010707 showed that wrong: a later leader can commit more of a deposed one's term.
 That stopped nobody, since a deposed leader commits nothing. It now goes by the end of its log, as TestADeposedLeaderDoesNotTakeALaterCommitForAnotherHistory checks.
 
+A model that tested the fix found a worse false alarm. Snapshots of ace6f637 are of level 10, but have no lineage. So after an upgrade from that build, each replica began its own at another entry, and sound replicas shunned each other.
+The first reign of a lineage is now compared only by its term and its end, and earlier terms contradict nothing. TestLineagesThatBeganAtDifferentEntriesAgree fails without that.
+
 That costs 33 bytes a term in each snapshot and delta, and about 15 bytes in each of those messages.
 
 **What cannot be noticed.** All of it takes a fault outside the model.

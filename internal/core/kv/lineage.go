@@ -17,7 +17,7 @@ const (
 // A Lineage is a group's latest reigns, oldest first. It tells two histories apart when their entries are long gone.
 type Lineage []cluster.Reign
 
-// Lineage is empty below [cluster.FingerprintLevel]. It is good until the next entry.
+// Lineage is empty below [cluster.LineageLevel]. It is good until the next entry.
 func (s *State) Lineage() Lineage { return s.lineage }
 
 // Latest returns the last reign, if there is one.
@@ -29,7 +29,10 @@ func (l Lineage) Latest() cluster.Reign {
 }
 
 func (l Lineage) with(term, index uint64, at Stamp) Lineage {
-	if len(l) > 0 && l.Latest().Term >= term {
+	if len(l) == 0 { // replicas may begin theirs at different entries, after snapshots that had none
+		return Lineage{{Term: term, First: index, Last: index}}
+	}
+	if l.Latest().Term >= term {
 		l[len(l)-1].Last = index
 		return l
 	}
@@ -37,7 +40,7 @@ func (l Lineage) with(term, index uint64, at Stamp) Lineage {
 		l = slices.Delete(l, 0, 1)
 	}
 	const odd = 0x9e3779b97f4a7c15
-	return append(l, cluster.Reign{Term: term, First: index, Last: index, Fingerprint: (uint64(at.Time)*odd + uint64(at.Stopwatch)) * odd >> 32})
+	return append(l, cluster.Reign{Term: term, First: index, Last: index, Fingerprint: (uint64(at.Time)*odd+uint64(at.Stopwatch))*odd>>32 | 1})
 }
 
 // Contradicts reports whether a history that has reached other is neither a part of this one, nor can go on from it.
@@ -52,7 +55,7 @@ func (l Lineage) Contradicts(other cluster.Reign) bool {
 	case i == len(l):
 		return other.First <= l.Latest().Last
 	}
-	return i > 0 || len(l) < maxReigns
+	return i > 0
 }
 
 // copyLineage reports whether the lineage, if there is one, has been copied.

@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
@@ -34,5 +35,25 @@ func TestALineageContradictsOnlyOtherHistories(t *testing.T) {
 	}
 	if len(long) != maxReigns || long.Contradicts(cluster.Reign{Term: 2, First: 2, Last: 2}) {
 		t.Error("a lineage must be bounded, and not contradict what it has forgotten")
+	}
+}
+
+// Builds that kept no lineage wrote snapshots of the same level, so each replica's may begin at another entry.
+func TestLineagesThatBeganAtDifferentEntriesAgree(t *testing.T) {
+	history := []int64{10, 11, 30, 31, 50, 51}
+	var parts []Lineage
+	for from := range history {
+		var l Lineage
+		for i := from; i < len(history); i++ {
+			l = l.with(uint64(history[i]/10), uint64(i+1), Stamp{Time: history[i]})
+			parts = append(parts, slices.Clone(l))
+		}
+	}
+	for _, a := range parts {
+		for _, b := range parts {
+			if a.Contradicts(b.Latest()) {
+				t.Fatalf("%v contradicts %v", a, b)
+			}
+		}
 	}
 }

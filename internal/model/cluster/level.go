@@ -34,6 +34,7 @@ const (
 	OwnFenceLevel    Level = 10 // fences that end the proofs of one replica alone
 	PairLevel        Level = 10 // [Pair]
 	FingerprintLevel Level = 10 // replicas compare their histories
+	LineageLevel     Level = 10 // a group's state lists its reigns, and messages name the latest
 
 	RisingLevel  Level = 10 // a group's state keeps its level, as its format, and no later entry has a lower one
 	RefusalLevel Level = 10 // a refusal for lack of room voids a client's ID, whatever command follows
