@@ -79,6 +79,3 @@ func (n *Node) Bootstrap(generation cluster.Generation, meta disk.SnapshotMeta, 
 	n.between(meta.Group, func(h *host.Host) { h.Bootstrap(bootstrapped.Saved, bootstrapped.KV) })
 	return err
 }
-
-// EndCanvass says that the map has whatever other nodes could tell of recoveries.
-func (n *Node) EndCanvass() { n.canvassed.Store(true) }

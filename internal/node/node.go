@@ -71,7 +71,7 @@ type Config struct {
 	Frozen  []cluster.GroupID // see [Node.Freeze]
 	Stopped []cluster.GroupID // see [host.Host.SetAside]
 
-	Canvassing bool // see [world.World.Canvassing]; it lasts until [Node.EndCanvass]
+	Canvass func() (ended func() bool) // see [world.World.Canvass]
 
 	NoteWriteTime func(time.Duration) // if set, is often told [health.Monitor.WriteTime]; it must be quick
 }
@@ -100,17 +100,16 @@ type Node struct {
 	// What one shard finds out holds for all.
 	wasReplaced, staleDisk atomic.Bool
 
-	replaced  chan struct{}
-	timeout   atomic.Int64 // see electionTimeout
-	retiring  atomic.Bool
-	canvassed atomic.Bool
-	fetches   atomic.Int32 // see [world.World.Fetches]
-	large     atomic.Int32 // see [world.World.LargeWrites]
-	restEnds  atomic.Int64
-	heavy     *quota.Pool
-	feeds     feed.Budget
-	open      sync.WaitGroup // shards
-	running   sync.WaitGroup // tasks beside them
+	replaced chan struct{}
+	timeout  atomic.Int64 // see electionTimeout
+	retiring atomic.Bool
+	fetches  atomic.Int32 // see [world.World.Fetches]
+	large    atomic.Int32 // see [world.World.LargeWrites]
+	restEnds atomic.Int64
+	heavy    *quota.Pool
+	feeds    feed.Budget
+	open     sync.WaitGroup // shards
+	running  sync.WaitGroup // tasks beside them
 
 	questions atomic.Int64 // asked through Do
 }

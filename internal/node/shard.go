@@ -87,7 +87,7 @@ func newShard(n *Node, index int, settings world.Settings, groups []cluster.Grou
 	s.task = n.loops.NewTask(reactor.Work, s.turn)
 	s.task.KeepThreadWhileBusy()
 	s.world = &world.World{
-		Settings: settings, Now: world.Now{Boot: uptime.Boot()},
+		Settings: settings, Now: world.Now{Boot: uptime.Boot()}, Canvass: n.cfg.Canvass,
 		Health: new(health.Monitor), Disk: &s.disk, Memory: n.cfg.Memory, Log: n.cfg.Logger, Fetches: &n.fetches, LargeWrites: &n.large, RestEnds: &n.restEnds, Feeds: &n.feeds, Heavy: n.heavy,
 		Go: func(work func()) world.Task { return n.startTask(s.task, work) }, Buffer: heap.Buffer,
 		Lanes: s.backlog, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
@@ -169,7 +169,6 @@ func (s *shard) look() time.Time {
 	limits := n.gauge.limits.Load()
 	w.Short, w.Overfull, w.Headroom, w.LogMost = limits.short, limits.overfull, limits.headroom, limits.logMost
 	w.Unfit = n.condition.troubled.Load() || n.retiring.Load()
-	w.Canvassing = n.cfg.Canvassing && !n.canvassed.Load()
 	w.Replaced, w.StaleDisk = w.Replaced || n.wasReplaced.Load(), w.StaleDisk || n.staleDisk.Load()
 	return t
 }

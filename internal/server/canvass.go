@@ -4,14 +4,40 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
+	"time"
 )
 
-// canvass asks the other nodes for news after a start, and only then lets groups elect by restarted voters alone.
-// All of a group's voters may have been given up meanwhile, in a salvage or a lossy recovery, and none of them would know.
-//
-// A node that is silent for this long counts as cut off, or else a dead one would stop groups that do not need it.
-func (s *server) canvass(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, askTimeout+2*s.electionTimeout())
+// This file asks the other nodes for news, before a group elects by restarted voters alone. They may
+// all have been given up meanwhile, in a salvage or a lossy recovery, and none of them would know.
+
+// latestCanvass is shared by the groups that ask within an election timeout.
+type latestCanvass struct {
+	mu    sync.Mutex
+	began time.Time
+	ended *atomic.Bool
+}
+
+// beginCanvass implements [world.World.Canvass]. None ends once the node has met a successor.
+func (s *server) beginCanvass() (ended func() bool) {
+	c := &s.canvassing
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if time.Since(c.began) >= s.electionTimeout() {
+		over := new(atomic.Bool)
+		c.began, c.ended = time.Now(), over
+		go func() {
+			<-s.admitted
+			s.canvass()
+			over.Store(!s.metSuccessor.Load())
+		}()
+	}
+	return c.ended.Load
+}
+
+// canvass gives up on a silent node, or else a dead one would stop groups that do not need it.
+func (s *server) canvass() {
+	ctx, cancel := context.WithTimeout(context.Background(), askTimeout+2*s.electionTimeout())
 	defer cancel()
 	var calls sync.WaitGroup
 	for _, addr := range s.seeker.somePeers(s.cached(), newsPeers) {
@@ -21,7 +47,4 @@ func (s *server) canvass(ctx context.Context) {
 		})
 	}
 	calls.Wait()
-	if !s.metSuccessor.Load() {
-		s.node.EndCanvass()
-	}
 }

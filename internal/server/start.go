@@ -17,7 +17,6 @@ func (s *server) enter(ctx context.Context) error {
 	s.keeper.mu.Lock()
 	if s.cached() != nil && !s.isMember() {
 		defer s.keeper.mu.Unlock()
-		s.restarted = true
 		return s.resume()
 	}
 	s.keeper.mu.Unlock()

@@ -8,12 +8,15 @@
 
 **That was not enough.** If all of a group's old voters returned, as they can after a salvage, they waited for nobody. They sold a seat again before their first call reached the new cluster.
 
-**Second fix.** A restarted node calls the other nodes at once, 16 at most. Until each has answered or refused, its replicas run for leader only beside a voter that has stayed up. A node that has met a successor never ends that wait.
+**Second fix.** Once enough voters hear each other, and all have restarted, each calls the other nodes, 16 at most. It does not run for leader until they have answered or refused. A node that has met a successor never ends that wait.
 
-**Why no more is possible.** A node that is silent for a second and two election timeouts is given up. The old voters then have the same disks and messages as after a power cut from which that node has not returned, and there they must serve.
+At first a node made those calls once, at its start. A model that tested the fix let the machines boot 3 s before their switch. The calls were over by then, and the seat was sold twice again, in three runs of three.
+
+**Why no more is possible.** A node that is silent for a second and two election timeouts, while the voters hear each other, is given up. The old voters then have the same disks and messages as after a power cut from which that node has not returned, and there they must serve.
 That is the fault model's limit on nodes that are cut off. Asking all of 320 nodes would be 100,000 handshakes in a cold start, so in a large cluster a few survivors may not be among the 16.
 Survivors that are frozen, and not yet replaced, stop nobody: a second salvage takes what the returning nodes have.
 
-**Cost.** After a power cut that leaves a node silent, groups that have all their voters elect 1.4 s after the start, and not at once. Each start makes up to 16 calls, and a node whose map is old may get as many copies.
+**Cost.** After a power cut that leaves a node silent, groups that have all their voters elect 1.4 s later. Each node makes up to 16 calls for the groups that get so far within one election timeout, and a node whose map is old may get as many copies.
 
 **Tests.** TestOldMembersWithProofsWaitForTheNewsOfARecovery and TestOldVotersThatAllReturnAfterASalvageAskBeforeTheyElect each fail without their fix.
+TestRestartedVotersAskForNewsOnlyOnceTheyHearEachOther has the moment of the calls.

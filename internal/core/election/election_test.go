@@ -70,3 +70,30 @@ func TestTwoNewStartsBeginTheGracePeriodAgain(t *testing.T) {
 		t.Error("the new wait does not end")
 	}
 }
+
+func TestRestartedVotersAskForNewsOnlyOnceTheyHearEachOther(t *testing.T) {
+	asked, ended := 0, false
+	w := &world.World{Settings: world.Settings{ElectionTimeout: time.Second, Grace: time.Second}}
+	w.Canvass = func() func() bool { asked++; return func() bool { return ended } }
+	members := cluster.Members{List: []cluster.Member{{Replica: 1, Node: 1}, {Replica: 2, Node: 2}, {Replica: 3, Node: 3}}}
+	e, self := Open(w, 0, 0, 0), &message.Standing{From: 1, Doubt: message.Doubt{Nonce: 1}}
+	runs := func(heard ...cluster.ReplicaID) (due bool) {
+		for i := 0; i < 100 && !due; i++ {
+			w.Now.Running += w.Tick()
+			for _, id := range heard {
+				e.Hear(cluster.NodeID(id), &message.Standing{From: id, Doubt: message.Doubt{Nonce: 1}, Hears: true})
+			}
+			_, due = e.Due(self, members)
+		}
+		return due
+	}
+	if runs(2) || asked != 0 {
+		t.Error("it has run or asked with a voter missing")
+	}
+	if runs(2, 3) || asked != 1 {
+		t.Error("it must ask once, and wait")
+	}
+	if ended = true; !runs(2, 3) {
+		t.Error("it does not run after the canvass")
+	}
+}
