@@ -8,7 +8,7 @@ The node's part is mended. The rest is in the libraries. No answer is wrong.
 
 **Cause.** These libraries fetch the slots again on `MOVED` or a broken connection, and get neither. The node also listed itself for every group whose leader it did not know, so a client that did ask it sent it everything.
 
-**Fix.** If most of a group's voters are silent and no leader is known, `CLUSTER SLOTS` names one of those voters. **Cost:** if they are really dead, a cluster client gets errors from connecting in the place of `REFUSED`.
+**Fix.** If most of a group's voters are silent, and the node [hears no leader of any group](instant-4-dead-nodes-were-listed.md), `CLUSTER SLOTS` names one of those voters. **Cost:** if they are really dead, a cluster client gets errors from connecting in the place of `REFUSED`.
 
 **Why no node can mend the rest** (argued). A frozen node says nothing at all. One that is cut off has only those two ways to make a library ask.
 A cluster client's connections for data say the same as a plain client's, so whatever the node does, it does to both. A plain client cannot follow `MOVED`.

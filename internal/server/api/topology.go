@@ -81,6 +81,9 @@ func splitAddr(addr string) (host string, port int64) {
 
 func clusterSlots(dst []byte, c *conn, m *cluster.Map, silent []cluster.NodeID) []byte {
 	c.library = true
+	if hearsALeader(m, silent) {
+		silent = nil
+	}
 	dst = resp.AppendArray(dst, len(m.Groups))
 	for g := range m.Groups {
 		first, last := cluster.SlotRange(cluster.GroupID(g), len(m.Groups))
