@@ -89,15 +89,16 @@ if step == 'open' or step == 'resume' then
   return {cjson.decode(record:sub(6))[1][1], result == 'open' and 'lock' or 'is-' .. result, cart, key, record:sub(6), '1'}
 elseif step == 'close' then
   if call('DEL', open) == 1 and call('EXISTS', order) == 1 then call('SETRANGE', order, 0, ARGV[3]) end
-  return ARGV[3]
+  return ARGV[4] or ARGV[3]
 end
 
 -- A part's state goes from none to 'void', or from none to 'lock' and then to 'sold' or 'void'.
 -- One that is sold proves that the cart is, even if another part's keys have since been deleted.
 local list, parts, at, mark = ARGV[3], cjson.decode(ARGV[4]), tonumber(ARGV[5]), key .. '/cart:' .. cart
 local items, state = parts[at][2], call('GET', mark)
-local torn = step == 'is-void' and state == 'sold' or step:sub(1, 3) == 'is-' and state == 'lock'
-if torn or step:sub(-4) == 'sold' and state ~= 'sold' and state ~= 'lock' and call('EXISTS', note) == 0 then
+local missing = step:sub(-4) == 'sold' and state ~= 'sold' and state ~= 'lock' and call('EXISTS', note) == 0
+local answer = missing and 'pending' or ARGV[6] -- in the place of 'sold', once the other locks are sold
+if step:sub(1, 3) == 'is-' and (missing or state == 'lock' or step == 'is-void' and state == 'sold') then
   return redis.error_reply('TORN a part of the cart was lost or deleted; see verdict repair-carts')
 elseif step:sub(1, 3) == 'is-' and at == #parts then
   return step:sub(4)
@@ -120,6 +121,6 @@ if step:sub(-4) ~= 'sold' and state == 'sold' or step == 'lock' and state == 'vo
 elseif step == 'lock' and at == #parts then
   step, at = 'sold', 0
 elseif at == #parts then
-  return {list, 'close', cart, step}
+  return {list, 'close', cart, step, answer}
 end
-return {parts[at + 1][1], step, cart, list, ARGV[4], tostring(at + 1)}
+return {parts[at + 1][1], step, cart, list, ARGV[4], tostring(at + 1), answer}

@@ -198,7 +198,7 @@ func expectTorn(c *conn, carts ...tornCart) {
 		again = append(again, cart.opening())
 	}
 	for name, result := range endCarts(c, again) {
-		if !isError(result, "TORN") {
+		if !isError(result, "TORN") && result != "pending" {
 			c.t.Errorf("the torn cart %s is called %v", name, result)
 		}
 	}
@@ -408,4 +408,26 @@ func TestARestoreThatInitFinishesRepairsCarts(t *testing.T) {
 	must(t, os.Rename(snapshots+".away", snapshots))
 	nodes[last].start(t, "--name", fmt.Sprint("n", last))
 	exitsWith(t, "Cart "+cart.name+" MAY BE HALF SOLD", append([]string{"init"}, to...)...)
+}
+
+func TestAMissingPartStrandsNoLockOfASoldCart(t *testing.T) {
+	t.Parallel()
+	c := dial(t, operate(t, local.Config{Nodes: 1, Groups: 4}).Node("n1").Addr)
+	cart := writeTornCarts(c, func(c tornCart) bool { return c.kept == [4]int{1, 3, 0, 2} })[0]
+	expectTorn(c, cart)
+	expectTorn(c, cart)
+	_, _, last := cart.keys()
+	same(t, c.served("GET", last), "sold:"+cart.name)
+}
+
+func TestARepairThatFailsLeavesTheCartToTheGateways(t *testing.T) {
+	t.Parallel()
+	o := operate(t, local.Config{Nodes: 1, Groups: 4})
+	c := dial(t, o.Node("n1").Addr)
+	servedTogether(c, [][]any{
+		{"SET", "{carts:3}:order:ann", `open [["{a}",[]],["{b}"]]`}, // the step that sells the second part fails
+		{"SET", "{carts:3}:open:ann", ""}, {"SET", "{a}/cart:ann", "sold"}, {"SET", "{b}/cart:ann", "lock"},
+	})
+	o.refuses("cart ann", "repair-carts")
+	same(t, c.served("EXISTS", "{carts:3}:open:ann"), 1)
 }
