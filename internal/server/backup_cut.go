@@ -26,6 +26,8 @@ const (
 	cutPatience = 5 * time.Second // after which no further attempt begins
 )
 
+var errPauseEnded = errors.New("the leaders did not all answer within their pause")
+
 // A CutRequest is the argument of the verbs backup-cut and backup-keep.
 type CutRequest struct {
 	Cluster string          `json:"cluster"`
@@ -45,19 +47,25 @@ func (b *backupSource) mapFor(req CutRequest) (*cluster.Map, error) {
 
 // findCut returns a cut, at which the replicas keep their states for as long as keepCut is repeated.
 func (b *backupSource) findCut(ctx context.Context, req CutRequest) (node.Tails, error) {
+	// The first pause allows for two round trips of the slowest network that the election timeout suits. Starved nodes need more.
+	pause, longest := b.electionTimeout()/4, 4*b.electionTimeout()
 	for attempt, began := 1, time.Now(); ; attempt++ {
 		m, err := b.mapFor(req)
 		if err != nil {
 			return nil, err
 		}
-		cut, err := b.tryCut(ctx, m)
-		if err == nil || attempt == cutAttempts || time.Since(began) > cutPatience || !sleep.For(ctx, b.electionTimeout()) {
+		cut, err := b.tryCut(ctx, m, pause)
+		if err == errPauseEnded && pause < longest && sleep.For(ctx, pause) {
+			pause *= 2
+			continue
+		}
+		if err == nil || attempt >= cutAttempts || time.Since(began) > cutPatience || !sleep.For(ctx, b.electionTimeout()) {
 			return cut, err
 		}
 	}
 }
 
-func (b *backupSource) tryCut(ctx context.Context, m *cluster.Map) (node.Tails, error) {
+func (b *backupSource) tryCut(ctx context.Context, m *cluster.Map, pause time.Duration) (node.Tails, error) {
 	// This round opens the connections, and finds the nodes that are silent, so that the pause waits for neither.
 	held, _ := each(m.Nodes, func(n cluster.Node) (node.Tails, error) { return b.askTails(ctx, n, "resume", node.Tails{}) })
 	if len(latestTails(held)) < len(m.Groups) {
@@ -73,7 +81,7 @@ func (b *backupSource) tryCut(ctx context.Context, m *cluster.Map) (node.Tails, 
 		}
 	}
 
-	before, _ := each(leaders, func(i int) (node.Tails, error) { return b.askTails(ctx, m.Nodes[i], "pause", none{}) })
+	before, _ := each(leaders, func(i int) (node.Tails, error) { return b.askTails(ctx, m.Nodes[i], "pause", pause) })
 	cut := latestTails(before)
 	after, _ := each(holders, func(i int) (node.Tails, error) {
 		for g := range held[i] {
@@ -82,7 +90,7 @@ func (b *backupSource) tryCut(ctx context.Context, m *cluster.Map) (node.Tails, 
 		return b.askTails(ctx, m.Nodes[i], "resume", held[i])
 	})
 	if len(cut) < len(m.Groups) || !maps.Equal(cut, latestTails(after)) {
-		return nil, errors.New("the leaders did not all answer within their pause")
+		return nil, errPauseEnded
 	}
 
 	ctx, cancel := context.WithTimeout(ctx, 5*askTimeout)
@@ -114,10 +122,9 @@ func (b *backupSource) askTails(ctx context.Context, n cluster.Node, step string
 	return tails, err
 }
 
-// pause lasts for over two round trips of the slowest network that the election timeout suits, unless it is ended.
-func (b *backupSource) pause(context.Context, none) (node.Tails, error) {
+func (b *backupSource) pause(_ context.Context, d time.Duration) (node.Tails, error) {
 	b.watchCuts(exportIdle)
-	return b.node.Pause(b.electionTimeout() / 4), nil
+	return b.node.Pause(d), nil
 }
 
 func (b *backupSource) resume(_ context.Context, keep node.Tails) (node.Tails, error) {

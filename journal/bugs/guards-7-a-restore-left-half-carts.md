@@ -13,7 +13,7 @@ A closed record was believed without a look at its parts, and nobody could find 
 
 One node [asks every leader](../../internal/server/backup_cut.go) where its log ends, and asks again once all have answered. If no log has grown, all ended there between the two rounds.
 Each group then commits a further entry, and if that is in the same term, the leader was the true one. Otherwise the node tries again. No clock is part of this argument.
-Leaders propose nothing between the rounds, for a quarter of an election timeout at most, but only so that an attempt can succeed. The pause waits for no disk.
+Leaders propose nothing between the rounds, for a quarter of an election timeout at most ([at first](instant-6-starved-nodes-found-no-cut.md)), but only so that an attempt can succeed. The pause waits for no disk.
 
 Each replica opens a snapshot as it applies that entry. The leader always can. A follower hears of the entry in the second round, and might be past it. So the copy can still start over at another voter.
 

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -33,10 +34,10 @@ func (t *taker) findCut(ctx context.Context, copied *atomic.Int32) (end func()) 
 	}
 	keeping, stop := context.WithCancel(ctx)
 	go func() {
+		order := rand.Perm(len(status.Nodes))
 		for i := 0; sleep.For(keeping, keepEvery); i++ {
-			if keep(keeping, "") != nil { // the backup outlives the node that the operator chose
-				_ = keep(keeping, status.Nodes[i%len(status.Nodes)].Addr)
-			}
+			_ = keep(keeping, "")
+			_ = keep(keeping, status.Nodes[order[i%len(order)]].Addr) // the node that the operator chose may be cut off
 		}
 	}()
 	return func() {
@@ -44,6 +45,13 @@ func (t *taker) findCut(ctx context.Context, copied *atomic.Int32) (end func()) 
 		copied.Store(int32(len(status.Groups)))
 		_ = keep(ctx, "") // or the nodes soon give up by themselves
 	}
+}
+
+func (t *taker) whyApart() string {
+	if why := t.apart.Load(); why != nil {
+		return *why
+	}
+	return ""
 }
 
 // noteApart takes the reason why the groups are not all of one instant, unless it has one.

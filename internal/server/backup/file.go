@@ -34,7 +34,7 @@ type Header struct {
 	Settings cluster.Settings `json:"settings,omitzero"`
 	server.Layout
 
-	// Apart says why a backup that has just been taken has its groups at different instants, if it does. It is not in the file.
+	// Apart says why the groups are from different instants. The file has it only if that was known before the first was copied.
 	Apart string `json:"apart,omitempty"`
 
 	// Only a salvage sets these.

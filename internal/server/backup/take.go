@@ -67,12 +67,13 @@ func takeInto(ctx context.Context, ask Ask, out io.Writer, newSpool func() (spoo
 		return Header{}, err
 	}
 	h := headerOf(status)
-	if err := writeHeader(out, h); err != nil {
-		return h, err
-	}
 	t, copied := newTaker(ask, status, newSpool), new(atomic.Int32)
 	t.tie = h.Tie
 	defer t.findCut(ctx, copied)()
+	h.Apart = t.whyApart()
+	if err := writeHeader(out, h); err != nil {
+		return h, err
+	}
 	err := copyGroups(ctx, out, h.Groups, copiesAtOnce, t.follow, func(done, groups int) {
 		copied.Store(int32(done))
 		progress(done, groups)
@@ -80,9 +81,7 @@ func takeInto(ctx context.Context, ask Ask, out io.Writer, newSpool func() (spoo
 	if err != nil {
 		return h, fmt.Errorf("no backup was made: %w", err)
 	}
-	if why := t.apart.Load(); why != nil {
-		h.Apart = *why
-	}
+	h.Apart = t.whyApart()
 	return h, nil
 }
 
