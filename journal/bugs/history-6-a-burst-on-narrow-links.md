@@ -21,6 +21,9 @@ That holds for leaders, followers, origins, the choice of a relay and the transp
 **A large write waits at its origin while its lanes have a queue** (`origin/large.go`). The bound on a lane's unacknowledged bytes is what it has lately delivered in a round trip and a quarter of an election timeout.
 A lane is never left idle for that. Other connections' small writes pass. The oldest large write goes first, and one at a time may always go.
 
+**A burst announces itself.** A short queue overflows before any round trip has grown. So while a large write waits for the lanes, its node waits at least 400 ms for anyone.
+Until the queues have gone, and for at most a minute, it also declines the controller's handovers. Without these two rules, the script passed three runs of four, and the audit's `narrow-burst` two of four.
+
 No message changed, so peers of d0d74786 notice nothing.
 
 ## Designs, in the order tried
@@ -42,7 +45,19 @@ The finder's script, on four cores. Each row is one run, unless it has two figur
 ## Cost
 
 A real failure during a congestion is noticed later, by up to 5 s, unless the process closes its connections. The same holds for a while after all links have become longer: a node takes a second to get used to each millisecond.
-A large `FAILFAST` write that waits for a lane for half a timeout is refused.
+A large `FAILFAST` write that waits for a lane for half a timeout is refused. A leader that freezes with large writes waiting for it is replaced after 400 ms, where it took 30.
+
+Three nodes on four cores, in turn with ace6f637. Other changes lie between the two builds. Large writes are of 1 MiB, on 16 connections.
+
+| | Before | After, but for the last two rules |
+|---|---|---|
+| Small requests, with a busy loop on one node's core: thousands a second | 240, 258, 242 | 245, 289, 257 |
+| Large writes on wide links, MB/s | 187, 175, 178 | 165, 186, 162 |
+| One peer on 100 Mbit/s | 76, 107, 135 | 124, 115, 102 |
+| One peer frozen | 387, 331, 347 | 332, 303, 315 |
+
+This kernel cannot delay packets, so long links were only simulated: with round trips of 50 and 100 ms, bursts of 18 writes took within 5% of the time before.
+The simulator does not count bytes on the wire as waiting, and a socket does. So a long link may have up to 4 MiB on its way before it has shown any speed.
 
 **What is left.** While the uploads fill the link, a round trip takes a second, and a write needs several. The proxy and the Go client then time out, and say `unknown`: 6 and 33 times in those two runs, against 169.
 

@@ -44,3 +44,6 @@ func (m *Monitor) patience() time.Duration { return max(m.ceiling, m.repair) }
 
 // Stretch returns how much longer than usual to wait for word from any node, because the network is congested.
 func (m *Monitor) Stretch() time.Duration { return m.patience() - m.ceiling }
+
+// Crowded reports whether the links to most neighbours have lately had queues.
+func (m *Monitor) Crowded() bool { return m.congestion.value(m.now) > m.floor/2 }

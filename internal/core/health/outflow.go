@@ -94,10 +94,12 @@ func (m *Monitor) Congested(node cluster.NodeID) bool {
 }
 
 // Carries returns how many bytes the data lane to node has lately delivered in a round trip and so much more time.
+// A long link needs several round trips to show that, and so is taken to be wide.
 func (m *Monitor) Carries(node cluster.NodeID, more time.Duration) int {
 	p := m.peer(node)
 	if p == nil {
 		return int(m.bestRate * more.Seconds())
 	}
-	return int(p.outflow.rate * (p.baseTrip + more).Seconds())
+	onTheWay := min(wideLink*p.baseTrip.Seconds(), largestWindow)
+	return int(max(p.outflow.rate*(p.baseTrip+more).Seconds(), onTheWay))
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/core/message"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
@@ -30,5 +31,14 @@ func TestALaneThatStandsStillDoesNotLowerWhatIsExpectedOfLanes(t *testing.T) {
 	carry(0, 6*time.Second)
 	if carry(10_000, 200*ms) {
 		t.Error("a lane that has become narrow counts as full")
+	}
+}
+
+func TestALongLinkNeedNotEarnItsFirstRoundTrip(t *testing.T) {
+	m := newMesh()
+	m.delayFrom(2, 60*ms, message.Control, message.Data)
+	m.run(time.Second)
+	if long, short := m.monitors[1].Carries(2, 0), m.monitors[1].Carries(3, 0); long < largestWindow || short > largestWindow/8 {
+		t.Errorf("a long link may have %d bytes on its way, and a short one %d", long, short)
 	}
 }

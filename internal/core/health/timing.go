@@ -26,6 +26,7 @@ const (
 
 	// See congestion. TCP needs about so many round trips for a segment that is lost twice.
 	repairTrips        = 6
+	burstRepair        = 400 * time.Millisecond
 	longestRepair      = 5 * time.Second
 	congestionHalfLife = 2 * time.Second
 
@@ -48,6 +49,10 @@ const (
 	narrowBeside     = 1.5
 	rateWindow       = 100 * time.Millisecond
 	bestRateHalfLife = 2 * time.Second
+
+	// See Carries.
+	wideLink      = 80e6    // bytes a second
+	largestWindow = 4 << 20 // by default, Linux has no more on its way in one connection
 
 	// A lane is stuck once it has stood still for so long, and so many round trips. That is more
 	// than TCP needs to resend a segment, and less than the transport needs to dial afresh.

@@ -10,12 +10,16 @@ import (
 type Wishes struct {
 	Echoes     bool          // from the quiet neighbours, so that [Monitor.Unanswered] is current
 	Heartbeats bool          // echoes as often as heartbeats, for which they stand while groups sleep
+	Patience   bool          // large writes wait for the lanes, so a queue may overflow before any round trip has shown it
 	Comparison time.Duration // a reading of some neighbour's clock at this time or later: see [Monitor.ComparedSince]
 }
 
 // Grant has the next [Monitor.Flush] send the pings that w needs. It must be called after each turn.
 func (m *Monitor) Grant(w *Wishes) {
 	m.heartbeats = m.heartbeats || w.Heartbeats
+	if w.Patience {
+		m.burstUntil = m.now + m.ceiling
+	}
 	witnesses := 0
 	if m.compared < w.Comparison {
 		witnesses = 3

@@ -19,7 +19,8 @@ type roomQueue struct {
 }
 
 func (ws *writes) fits(req *request.Request) bool {
-	return (req.ResponseRoom == 0 || ws.room.named < window) && !ws.waitsForLanes(req)
+	due := ws.cancelling && ws.inBacklog(req) // it is cancelled if the lanes have no room
+	return (req.ResponseRoom == 0 || ws.room.named < window) && (due || !ws.waitsForLanes(req))
 }
 
 func (ws *writes) nextFits() bool { return len(ws.room.waiting) > 0 && ws.fits(ws.room.waiting[0]) }

@@ -120,3 +120,21 @@ func TestALeaderLogsOnlyTheCaughtValuesThatItsLinksCarryInTime(t *testing.T) {
 		s.reached("forward.held-back")
 	})
 }
+
+// A short queue overflows at the very start of a burst.
+func TestALossAsABurstBeginsDeposesNoLeader(t *testing.T) {
+	tellTimes(t, 3, 3, func(s *stage) {
+		s.pass(2 * timeout)
+		term := s.group.term
+		s.narrowLanes(100 * time.Nanosecond)
+		for range 8 {
+			for _, n := range []*node{s.leader, s.a, s.b} {
+				s.req(n, s.set(0, key(0, 0), strings.Repeat("x", 500_000)))
+			}
+			s.pass(time.Millisecond)
+		}
+		s.loseSegments(s.leader, timeout)
+		s.pass(3 * timeout)
+		s.must(s.group.term == term, "the leader stays in office")
+	})
+}
