@@ -21,4 +21,6 @@ func (n *node) sendExpress(x exchange, encode func([]byte) []byte) {
 }
 
 // keepsIdle reports whether n's connections stay open while they are not used.
-func (n *node) keepsIdle() bool { return n.express != nil && n.client.needs(n.id) }
+func (n *node) keepsIdle() bool { return !n.isExpress() && n.client.needs(n.id) }
+
+func (n *node) isExpress() bool { return n.express == nil }

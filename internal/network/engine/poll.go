@@ -102,7 +102,7 @@ func (c *Client) Poll(step func()) {
 // EndPolls has the connections taken back at once.
 func (c *Client) EndPolls() { c.polls.lapse() }
 
-// conns yields every connection.
+// conns yields every connection but those for cancellations.
 func (c *Client) conns(yield func(*conn) bool) {
 	for _, n := range c.directory.Load().nodes {
 		for i := range n.conns {
@@ -114,11 +114,11 @@ func (c *Client) conns(yield func(*conn) bool) {
 }
 
 // leaveToPolls leaves c to the polls for as long as they go on, and returns any error that they have met.
-// Only TCP, with or without TLS, can be read without waiting.
+// Only TCP, with or without TLS, can be read without waiting. Cancellations wait for no poll.
 func (c *conn) leaveToPolls(rc *receiver) error {
 	lapsed := rc.client.polls.lapsed.Load()
 	tcp := rawsocket.Below(c.socket.Conn)
-	if lapsed == nil || tcp == nil {
+	if lapsed == nil || tcp == nil || c.node.isExpress() {
 		return nil
 	}
 	l := &polledReader{rc: rc, failed: make(chan struct{})}
