@@ -32,3 +32,17 @@ func TestAWriteThatWasCaughtUnreadIsCancelledIfNoRoundFits(t *testing.T) {
 		}
 	}
 }
+
+func TestAWriteThatWasCaughtUnreadIsNotCancelledWithoutAQueue(t *testing.T) {
+	b := &busy{unheard: newUnheard(2, 3)}
+	b.w.Now.Running += 2 * max(unheardTimeout, leastBacklogTimeout)
+	b.view.alive = b.w.Now.Running
+	b.w.Network, b.write = b, b.writeFrom(1).Write
+	b.Flush()
+	b.commitAll()
+	b.Submit(&request.Request{Kind: request.Write, Write: b.write, ID: outcome.NewID(1, 3, 0), CaughtBy: 2, Owner: b.unheard})
+	b.Flush()
+	if f := b.forwarded; len(f) != 2 || f[1].Write.Kind() != command.Txn {
+		t.Errorf("it forwarded %v", f)
+	}
+}
