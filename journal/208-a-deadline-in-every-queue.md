@@ -67,10 +67,35 @@ A trace of the hot client showed rounds of 200 to 340 ms while its node named a 
 
 These are quiet runs, with kills and pauses in turn. Their histories were not checked.
 
-C and D are kept. Unlike B, they cannot make a client refuse that is only far from its nodes, or waits for slow disks. About as many writes commit in a surge with them as without.
+C and D are kept. Unlike B, they cannot make a client refuse that is only far from its nodes, or waits for slow disks.
 A adds nothing to B, and would double a fleet's connections. Without retries, only about half of the caught writes committed in the spread case, against nine tenths, and it was still late.
 
+| Quiet, in turn | Before | After |
+|---|---|---|
+| The finder's script, with six failovers and a checked history | Late in 8 of 8; 521 to 935 ms | Late in 2 of 8, with 400 and 467 ms; the others 257 to 340 |
+| Writes that commit in it, of 8.1 million | 3.0 to 4.1 million | **2.3 to 2.7 million** |
+| `bench faults overload-kill` and `overload-freeze`, with four clients | Late in 2 of 8, with a generator that was far behind | Late in 0 of 8 |
+
+**So the fix costs that one hot client a third of its commits.** Its refusals at `MaxPending` now count as an overload, which probably halves what it has outstanding. With our own generator on two cores, as many committed as before.
+On busy cores the finder's script was still late in two runs of two, with 476 and 494 ms.
+
 **The spread case stays open.** In its one traced late failover the light client was late too, so that was the nodes, which have under half a core each.
+
+## What else it costs
+
+Measured as in [207](207-what-the-fixes-cost.md), against the commit before these changes.
+
+| | Before | After |
+|---|--:|--:|
+| Million operations a second | 1.24, 1.43, 1.41 | 1.34, 1.43, 1.56 |
+| The same, with noise | 1.37, 1.35, 1.47 | 1.35, 1.53, 1.39 |
+| Write p99, in ms | 28.3, 23.6, 24.8 | 27.0, 23.7, 23.6 |
+| The same, with noise | 30.7, 28.3, 24.4 | 28.2, 24.3, 25.2 |
+| A cold start's backlog of 20,000, which all commit; ms | 91, 95, 87 | 93, 94, 103 |
+
+**Tests.** TestWritesWithIDsThatAnElectionCatchesUnreadAreReadWithoutCredit, TestAWriteThatWasCaughtUnreadIsCancelledIfNoRoundFits, TestWhatALineCannotCommitInTimeAfterAnElectionIsCancelled, and the two of `settle/caught_test.go`.
+
+A model that tested these changes found that the origin cancelled marked writes after 350 ms even if there was no queue (caught-2). It now does so only if its last round took a sixteenth of a timeout. TestAWriteThatWasCaughtUnreadIsNotCancelledWithoutAQueue shows that.
 
 ## A backlog of 100,000 (K34)
 

@@ -1,6 +1,8 @@
 # K32. Verdicts are late on shared cores, even after a graceful stop
 
-**Open, and no test shows it.** A model that tried to repeat the graceful stop's case on real processes did not see it. Nor did a simulated handover to a starved voter show it, in 100 timings.
+**Expected to fail:** TestVerdictsArePromptAfterAHandoverOnSharedCores. There, four of the five voters stall for 100 to 300 ms at a time.
+
+A model that tried to repeat the graceful stop's case on real processes did not see it. Nor did a simulated handover to a starved voter show it, in 100 timings.
 
 **Found by** a model that listed the failures which the journal and the documents already showed.
 
@@ -8,4 +10,4 @@
 
 **Cause.** In the first case, handovers to a starved node failed. The others were not traced.
 
-**Not mended,** and nothing further was tried.
+**Not mended.** [Journal 208](../208-a-deadline-in-every-queue.md)'s designs do not reach it, since no queue is involved. A verdict needs turns of the leader, of a majority, and of the leader again, and a cancellation needs the same. Nothing else was tried.

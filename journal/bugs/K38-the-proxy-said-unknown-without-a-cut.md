@@ -24,6 +24,7 @@ The first version refused only at a node that was in touch with a majority. That
 - A write that was on its way when the majority died may have committed, and only a serving group can tell. A proxy that waited for that would outlast its library's timeout. This is a limit.
 - The Go client has no answer for "not this attempt", so a write `WithID` ends as `Unknown` at its `Timeout`. The default of 10 s outlasts the grace period.
 - A leader that has a write may commit nothing in the time that is left, as on a stalled disk. The other four answers ended about when the leaders were elected, and probably had this cause. This is the open bug.
+  Such a write is in the leader's log, and may yet commit, so no verdict is true. The proxy could only wait, and then a library that gives up would resend its plain writes. It says `unknown overloaded`.
 
 **The cost.** In a failover, a proxy's writes with a client's ID go to the new leader only once the proxy has heard of it.
 

@@ -8,7 +8,11 @@
 
 **Partly mended,** with [history-13](history-13-late-verdicts-with-many-holds-pending.md), which has the causes and the tests.
 
-**What is left.** On four cores the finder's script had 82 late verdicts of 233 before that fix, and 53 of 180 and 71 of 178 after it. So it gained nothing that we can show.
-The late writes that we looked at had committed, up to a second after the election, and none was the Go client's. They were probably still unread in their connections, where no rule of the origin or the leader reaches them.
+**That alone was not enough.** On four cores the finder's script had 82 late verdicts of 233 before that fix, and 53 of 180 and 71 of 178 after it. So it gained nothing that we can show.
+The late writes that we looked at had committed, up to a second after the election, and none was the Go client's. They were unread in their connections, or in line at the proxy.
+
+**Those now have a deadline too:** see [journal 208](../208-a-deadline-in-every-queue.md). On seven busy cores, the finder's script then had 5 late verdicts in four rounds, against 277. The last came after 503 ms, against 1,803.
+
+**What is left** there is all through the proxy. The three that we looked at were sent in the last 6 ms before the election. The proxy probably dated them after it, since it takes a client's machine to keep only 1 MiB.
 
 **The marked test** has links of 50 Mbit/s. One value takes 170 ms there, and two are in the log before the leader knows its speed.

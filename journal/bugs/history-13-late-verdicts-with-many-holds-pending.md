@@ -25,7 +25,9 @@
 
 **Cost.** A leader that freezes just after it has taken a backlog is replaced after 100 ms, where it took 30.
 
-**What is left.** The finder's script is still late with five nodes and all clients on four cores: 21,693 of 109,350 verdicts, the last after 667 ms, all through the proxy or on tagged connections.
-The marked test has 80,000 holds on 50 Mbit/s, where the cancellations alone fill the link for too long.
+**That alone was not enough.** The finder's script was still late with five nodes and all clients on four cores: 21,693 of 109,350 verdicts, the last after 667 ms, all through the proxy or on tagged connections.
+Those writes were unread in their connections, or in line at the proxy. [Journal 208](../208-a-deadline-in-every-queue.md) gives them a deadline too. By itself, in ten rounds on seven busy cores, that took the script from 117,029 late verdicts to 1,958, and the last from 669 ms to 405.
+
+**What is left.** The marked test has 80,000 holds on 50 Mbit/s, where the cancellations alone fill the link for too long.
 
 **Tests.** TestVerdictsArePromptWithManyHoldsPendingOnFullLinks, TestVerdictsArePromptWithLargeValuesPending, TestANewLeaderIsNotReplacedForTheWorkOfItsElection and TestALeaderLogsOnlyTheCaughtValuesThatItsLinksCarryInTime fail without the fix.
