@@ -27,7 +27,7 @@ Quiet; a third of the failovers each on ordinary connections, on tagged ones, an
 | 48 values of 1 MiB | 25 of 36 | 326–998 | 0 of 36 | 261–349 | 50–100% |
 | 20,000 holds, no limit on links | 1 of 72 | 155–441 | 0 of 72 | 159–320 | All, in 69 |
 
-Of the other three, one had 5% cancelled. Two had refusals, as had one before the change: a tagged connection took a group for leaderless until it had sent the news. It now looks at the map first.
+Of the other three, one had 5% cancelled. Two had refusals, as had one before the change. A tagged connection took a group for leaderless until it had sent the news, and now looks at the map first. It still refuses its excess if an election takes over a timeout.
 
 **The cost.** On the narrow links, about two thirds could have committed by 400 ms. And a client that keeps a connection full of writes with IDs can have some cancelled that it sent just after the election.
 Plain writes are left as they were, or a bulk load would get errors at every handover.
