@@ -49,7 +49,7 @@ func (e *elections) note(m *cluster.Map, now election) (found bool) {
 
 // takeUnread marks r if an election has caught it, and reports whether it goes in spite of the intake's decision.
 // A plain write is left alone: a bulk load would get errors at every change of leader, and its client has asked for no verdict.
-// Scripts are the exception, since a few hundred can take seconds. Once one is caught, so are those that follow it within two timeouts.
+// Scripts are the exception, since a few hundred can take seconds. Once one is caught, so are those that follow, until all have been answered.
 func (c *conn) takeUnread(r *request.Request, next decision) bool {
 	script := c.client.command.script != noScript
 	if r.Kind != request.Write || r.ID.IsZero() && !script || r.FailFast {
@@ -58,6 +58,9 @@ func (c *conn) takeUnread(r *request.Request, next decision) bool {
 	e := &c.server.elections
 	latest := &(*e.latest.Load())[r.Group]
 	since, timeout := c.now-latest.at, max(latest.timeout, leastTimeout)
+	if c.calls == 0 {
+		c.intake.scriptCaught = 0
+	}
 	cameBefore := c.intake.behindSince < latest.at || script && c.intake.scriptCaught >= latest.at
 	if !cameBefore || since >= 2*timeout || e.taken.Load() >= mostUnread {
 		return false
