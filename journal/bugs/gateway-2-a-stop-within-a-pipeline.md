@@ -7,7 +7,7 @@
 **Cause.** On SIGTERM the reader stopped at once. The first part of a pipeline was executed, the connection ended, and go-redis sent all of it again. Nodes share that code.
 
 **Fix.** A server that stops refuses commands with `NOTREADY`, and no longer leaves them unread (`api/stop.go`). No server can see where a pipeline ends. So it reads until the client closes,
-or has been silent for five seconds after its last reply. The stop's own time bounds all of it. A connection that has sent no plain write can resend safely, and ends at once as before.
+or five seconds after it was last served. At first refusals counted too, so a client that retried kept a proxy with a timeout of a minute from stopping for two. The stop's own time bounds all of it. A connection that has sent no plain write can resend safely, and ends at once as before.
 In the tester's 30 restarts, no pipeline ran twice.
 
 | Not chosen | Why |
@@ -19,7 +19,7 @@ In the tester's 30 restarts, no pipeline ran twice.
 
 **What no server can mend.** A stop must end, and a pipeline that is still being sent then looks like any other connection. Its library sees what it would after a kill, which is [history-16](history-16-the-guide-let-libraries-resend.md).
 
-**Tests.** TestAStopWaitsOutAPauseWithinAPipeline, TestAStopAnswersTheRestOfAPipeline, TestAStoppingProxyEndsNoConnectionWithinAPipelineThatItBegan.
+**Tests.** TestRefusalsDoNotProlongAStop, TestAStopWaitsOutAPauseWithinAPipeline, TestAStopAnswersTheRestOfAPipeline, TestAStoppingProxyEndsNoConnectionWithinAPipelineThatItBegan.
 
 **Changed tests.** TestShutdownAnswersAllThatWasExecuted and TestProxyStartsBeforeItsClusterAndStopsGracefully demanded that the connection ends after the last executed command.
 They now allow refusals there, and nothing else after the first. They still demand that exactly the answered writes were executed.

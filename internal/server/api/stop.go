@@ -26,6 +26,9 @@ func (r *reader) readsOn() bool {
 	r.mu.lockFor(r.reading)
 	defer r.mu.Unlock()
 	now := time.Now()
+	if r.calls > 0 || r.lastServed.IsZero() {
+		r.lastServed = now
+	}
 	r.sock.SetReadDeadline(now.Add(recheckEvery))
-	return now.Before(r.mayResendUntil())
+	return now.Before(r.mayResendUntil()) && now.Sub(r.lastServed) < busyClient // refusals prolong nothing
 }

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"testing"
 	"time"
 )
@@ -62,4 +63,15 @@ func TestAStopWaitsOutAPauseWithinAPipeline(t *testing.T) {
 	if reply := c.receive(); reply != "-"+string(errStopping) && time.Since(began) < busyClient {
 		t.Errorf("the rest of the pipeline got %q", reply)
 	}
+}
+
+func TestRefusalsDoNotProlongAStop(t *testing.T) {
+	t.Parallel()
+	r := start(t)
+	c := r.dial()
+	c.expect("INCR a", "1")
+	ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+	defer cancel()
+	go r.Shutdown(ctx)
+	eventually(t, "the connection ends", func() bool { return c.do("INCR a") == hungUp })
 }
