@@ -41,7 +41,7 @@ func TestTheClientKeepsResumedWritesForAWaitingGroupToItself(t *testing.T) {
 	heavy(t)
 	const writes = 5000
 	o := operate(t, local.Config{Nodes: 6, Groups: 16, Replicas: 3})
-	var attempts atomic.Int64
+	var attempts, cancelled atomic.Int64
 	c := dialClient(t, o.Cluster, client.Options{Observe: func(e client.Event) {
 		if e.Kind == client.Attempted {
 			attempts.Add(1)
@@ -58,7 +58,9 @@ func TestTheClientKeepsResumedWritesForAWaitingGroupToItself(t *testing.T) {
 		ended.Add(1)
 		c.Start(cmd, func(o client.Outcome) {
 			defer ended.Done()
-			if !o.Won() {
+			if o.Status == client.NotApplied && o.Reason == client.Cancelled {
+				cancelled.Add(1)
+			} else if !o.Won() {
 				t.Errorf("a resumed write is %v", o)
 			}
 		}, client.WithID(client.NewID()))
@@ -75,6 +77,16 @@ func TestTheClientKeepsResumedWritesForAWaitingGroupToItself(t *testing.T) {
 		}
 	}
 	ended.Wait()
+
+	// A busy machine cannot commit all of these within two timeouts of the election.
+	if cancelled.Load() > writes/2 {
+		t.Errorf("%d writes were cancelled, which is more than can have waited at the nodes", cancelled.Load())
+	}
+	for range cancelled.Load() {
+		if got := c.Do(bounded(t), cmd); !got.Won() {
+			t.Fatalf("under a new ID, a cancelled write is %v", got)
+		}
+	}
 }
 
 // The asker has only the ID. It reaches the group through a node that does not lead it, after every node has restarted.

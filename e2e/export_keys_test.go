@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -13,9 +14,9 @@ import (
 func TestAnExportTakesANewSecretAndEndsWithoutOne(t *testing.T) {
 	heavy(t)
 	t.Parallel()
-	c, dir := startCluster(t, local.Config{Nodes: 1, Groups: 2, Secure: true}), t.TempDir()
-	reader, node, file := c.Access(auth.Reader), c.Nodes()[0], filepath.Join(dir, "sales")
-	args := []string{"sh", "-c", `exec "$@" > "$0"`, file, binary(t), "changes", "--addr", node.Addr, "--cursor-file", file + ".cursor", "--timeout", "5s"}
+	c, dir := startCluster(t, local.Config{Nodes: 3, Groups: 2, Secure: true}), t.TempDir()
+	reader, named, file := c.Access(auth.Reader), c.Nodes()[2], filepath.Join(dir, "sales")
+	args := []string{"sh", "-c", `exec "$@" > "$0"`, file, binary(t), "changes", "--addr", named.Addr, "--cursor-file", file + ".cursor", "--timeout", "5s"}
 	must(t, os.WriteFile(file, nil, 0o600))
 	export := background(t, append(args, reader.Flags()...)...)
 	sell := func(seat string) {
@@ -31,19 +32,29 @@ func TestAnExportTakesANewSecretAndEndsWithoutOne(t *testing.T) {
 				others = append(others, line...)
 			}
 		}
-		node.Kill()
-		must(t, os.WriteFile(users, others, 0o600))
+		before := len(textOf(t, users))
 		must(t, auth.AddUser(users, reader.User, auth.Reader, path+".new"))
 		must(t, os.Rename(path+".new", path))
-		must(t, node.Start())
-		must(t, c.WaitReady(bounded(t)))
+		must(t, os.WriteFile(users+".new", append(others, textOf(t, users)[before:]...), 0o600))
+		must(t, os.Rename(users+".new", users))
 	}
 
 	eventually(t, "both groups are listed", func() bool { return strings.Count(textOf(t, file), `"listed"`) == 2 })
 	sell("seat1")
+	old := reader
+	old.SecretFile = filepath.Join(dir, "old")
+	must(t, os.Link(reader.SecretFile, old.SecretFile))
+	named.Kill()
 	replaceSecret(reader.SecretFile)
+	for _, n := range c.Running() {
+		eventually(t, "the old secret is refused", func() bool {
+			said, _ := exec.Command(binary(t), append([]string{"get", "seat1", "--addr", n.Addr}, old.Flags()...)...).CombinedOutput()
+			return strings.Contains(string(said), "WRONGPASS")
+		})
+	}
 	sell("seat2")
 	replaceSecret(filepath.Join(dir, "withheld"))
+	must(t, named.Start())
 	if export.Wait(); export.ProcessState.ExitCode() != 1 {
 		t.Errorf("without a valid secret, it ended with %v", export.ProcessState)
 	}

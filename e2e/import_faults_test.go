@@ -162,3 +162,17 @@ func TestAnImportWaitsForRoomForItsOutcomes(t *testing.T) {
 		t.Error(said)
 	}
 }
+
+func TestAnImportThatWaitsIsNotClosedAsIdle(t *testing.T) {
+	heavy(t)
+	t.Parallel()
+	addr, c := stockRedis(t, 1000, 1)
+	c.expect("OK", "CONFIG", "SET", "timeout", 5)
+	n, err := scanRedis(t, addr, func(page int) {
+		if page == 1 {
+			time.Sleep(8 * time.Second)
+		}
+	})
+	must(t, err)
+	same(t, n, 1000)
+}

@@ -192,7 +192,11 @@ func (e *exporter) connect(ctx context.Context) error {
 	if old != nil && o.Password == e.keys.Password && (o.TLS == nil || o.TLS.RootCAs.Equal(e.keys.TLS.RootCAs)) {
 		return nil
 	}
-	c, err := client.Dial(ctx, e.remote.addrs, o)
+	addrs := e.remote.addrs
+	if old != nil { // the nodes that were named may have gone
+		addrs = slices.Concat(addrs, old.Addrs())
+	}
+	c, err := client.Dial(ctx, addrs, o)
 	if err != nil {
 		return err
 	}
@@ -282,9 +286,8 @@ func (e *exporter) endure(ctx context.Context, g int, failure error) error {
 			return fmt.Errorf("the cluster is gone; if it has been restored, run this command again: %w", err)
 		case refusal.Code() == "WRONGPASS":
 			return err
-		case err == nil:
-			failure = cmp.Or(e.connect(ctx), failure)
 		}
+		failure = cmp.Or(e.connect(ctx), failure)
 	}
 	e.mu.Lock()
 	fmt.Fprintf(e.log, "verdict: group %d: %v; trying again\n", g, failure)

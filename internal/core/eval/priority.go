@@ -6,6 +6,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/core/kv"
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/effect"
+	"github.com/tallyhoe/verdict/internal/model/room"
 )
 
 // Priority returns w's priority, judged by the keys that are as they were at version. For one write and any
@@ -43,12 +44,15 @@ func (e *Evaluator) priorityByEffects(view kv.View, w command.Write, byForm kv.P
 
 // paysFor reports whether the effects of the last run remove a key, and about as many bytes as its reply takes.
 func (e *Evaluator) paysFor(reply int, effects []effect.Effect) bool {
-	counted := map[string]bool{}
+	counted, allowance := map[string]bool{}, command.SmallResponse
+	if e.tx.view.Rules().Short.Has(room.Reserve | room.Brief) { // that much for each small key would be several times their size
+		allowance = 16
+	}
 	for _, x := range effects {
 		if x.Kind != effect.Delete || e.tx.get(x.Key).Present() || counted[string(x.Key)] {
 			continue
 		}
-		if reply -= len(x.Key) + len(e.tx.view.Get(x.Key).Value); reply <= command.SmallResponse {
+		if reply -= len(x.Key) + len(e.tx.view.Get(x.Key).Value); reply <= allowance {
 			return true
 		}
 		counted[string(x.Key)] = true

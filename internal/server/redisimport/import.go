@@ -63,7 +63,7 @@ func (s *source) scan(ctx context.Context, visit Visit) error {
 		if err != nil {
 			return s.failed(err)
 		}
-		if err := visit(p.keys, p.refused); err != nil {
+		if err := s.keepOpenDuring(ctx, func() error { return visit(p.keys, p.refused) }); err != nil {
 			return err
 		}
 		cursor, done = next, next == 0

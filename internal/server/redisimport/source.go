@@ -43,6 +43,20 @@ func withSource(ctx context.Context, options redis.Options, use func(*source) er
 	return use(s)
 }
 
+// keepOpenDuring pings Redis while step runs, since it may be set to close idle connections. If that fails, so does the next command.
+func (s *source) keepOpenDuring(ctx context.Context, step func() error) error {
+	done := make(chan error)
+	go func() { done <- step() }()
+	for {
+		select {
+		case err := <-done:
+			return err
+		case <-time.After(250 * time.Millisecond):
+			s.Ping(ctx)
+		}
+	}
+}
+
 func (s *source) info(ctx context.Context) (map[string]string, error) {
 	text, err := s.Info(ctx).Result()
 	info := map[string]string{}

@@ -4,6 +4,7 @@ package textfile
 import (
 	"bytes"
 	"os"
+	"sync"
 
 	"golang.org/x/text/encoding"
 	"golang.org/x/text/encoding/unicode"
@@ -15,12 +16,23 @@ type Reader func(path string) ([]byte, error)
 
 // Read returns the file as UTF-8, without the byte order mark that some editors add.
 func Read(path string) ([]byte, error) {
-	text, err := os.ReadFile(path)
+	text, err := readBytes(path)
 	if err != nil {
 		return nil, err
 	}
 	text, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), text)
 	return text, err
+}
+
+var pipes sync.Map // from a path to a function that gives its bytes
+
+// readBytes remembers what came through a pipe, such as a shell's <(…), which can be read only once.
+func readBytes(path string) ([]byte, error) {
+	if info, err := os.Stat(path); err != nil || info.Mode()&os.ModeNamedPipe == 0 {
+		return os.ReadFile(path)
+	}
+	read, _ := pipes.LoadOrStore(path, sync.OnceValues(func() ([]byte, error) { return os.ReadFile(path) }))
+	return read.(func() ([]byte, error))()
 }
 
 // NextLine returns what to append to a file that holds saved, to give it one more line of ASCII in its own encoding.
