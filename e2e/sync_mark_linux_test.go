@@ -87,7 +87,6 @@ func TestAnOldCopyBesideASyncMarkDoesNotCount(t *testing.T) {
 			}
 			must(t, knowing.Start())
 			o.awaitLeaders()
-			writes.bareMajority = true // until the old copy has rejoined
 			writes.check(n.Addr)
 		})
 	}

@@ -35,3 +35,6 @@ The script still fails: no leader gives up, and the nodes need that long for the
 
 TestNoUnknownBesideStarvedVoters lets the other voters run for 5 ms at a time, between stalls of up to two timeouts. No node says `unknown`.
 A longer stall is a freeze, as the guarantees count it: nothing tells it from a process that will never run again.
+
+`writers.check` had been loosened to accept `unknown` from a bare majority, and is strict again. Its four tests with a bare majority passed five or six times each, on one core that they shared with two busy loops.
+But two of them were also run so on the build from before these fixes, and passed. The `unknown` that once failed that check was not reproduced.
