@@ -23,10 +23,11 @@ import (
 // refusalDates is added to the dates of the buckets of refusals, which so come after those of brief IDs.
 const refusalDates = 2 * briefDates
 
-// These decide what an entry does, so they belong to the log's format. Both are in milliseconds of group time.
+// These decide what an entry does, so they belong to the log's format. All are in milliseconds of group time.
 const (
-	closeAge   = 3000 // a younger date keeps its rows while it can, since most releases come under its IDs
-	closeEvery = 250  // one date at a time, since a leader hears late that a shortage has ended
+	closeAge   = 3000   // a younger date keeps its rows while it can, since most releases come under its IDs
+	staleAge   = 60_000 // an older date goes straight to the last resort, since such dates can come faster than they are closed
+	closeEvery = 250    // one date at a time, since a leader hears late that a shortage has ended
 )
 
 // fewRefusals is how many rows a date may have while brief outcomes are at their hard limit.
@@ -51,6 +52,12 @@ func (s *State) void(id outcome.ID, why outcome.Reason) {
 	date := bucketDate(id)
 	if i, found := s.thresholds.search(date); found {
 		s.thresholds[i].refused.add(id)
+		return
+	}
+	if s.short.Has(room.Brief) && date < dateOf(s.time-staleAge) {
+		i, _ := s.thresholds.search(date)
+		s.addThreshold(i, threshold{date, s.keys.version, aboveAll, nil})
+		s.forgetRefusals(date, date+1)
 		return
 	}
 	s.outcomes.add(refusalDates+date, id, 0, new(outcome.Refusal(why)))

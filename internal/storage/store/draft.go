@@ -254,7 +254,7 @@ func (d *draft) writePage(file vfs.File, data []byte, start, written int64) erro
 		d.store.pacer.wait(d.cost(len(data)))
 	}
 	if written+int64(len(data)) > smallPart {
-		file = vfs.WithoutReserve(file)
+		file = withoutReserve(file)
 	}
 	ahead := min(stretch, d.store.space.Load().free/16, d.most-written)
 	if written%stretch == pageSize && ahead > 0 { // a part of one page needs neither

@@ -41,3 +41,11 @@ func (f patientFile) WriteAt(p []byte, offset int64) (n int, err error) {
 	})
 	return n, err
 }
+
+// withoutReserve is [vfs.WithoutReserve] for a file that may be patient.
+func withoutReserve(file vfs.File) vfs.File {
+	if f, ok := file.(patientFile); ok {
+		return patientFile{vfs.WithoutReserve(f.File), f.store}
+	}
+	return vfs.WithoutReserve(file)
+}
