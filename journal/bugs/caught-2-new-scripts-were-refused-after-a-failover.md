@@ -6,7 +6,7 @@
 
 **Cause.** One caught script marked all later ones for two timeouts, even if it had been served at once.
 
-**Fix.** That ends when the connection has no call left.
+**Fix.** That ends once the scripts that the election really caught have been answered. Waiting until no call was left failed with a round trip of 14 ms, where a steady stream always has one.
 
 **Tried first.** Letting only a script that still had no credit after one timeout mark the later ones. It mended this, but history-9's pipeline was late again in 6 failovers of 30.
 

@@ -29,8 +29,8 @@ The proxy was then in time in four failovers of four, though most of its answers
 Neither kept the promise, and both cancel writes that no election caught.
 
 Now [a node reads such writes without credit](../208-a-deadline-in-every-queue.md), and its origin cancels them. That alone still ran most of the pipeline in one failover of ten.
-A trace showed one way: a read had ended exactly between two commands, so the rest looked new. So once a connection's script is caught, those that follow within two timeouts are too, until all have been answered ([why](caught-2-new-scripts-were-refused-after-a-failover.md)). Plain scripts are included.
-The marked test then passed 29 times of 30, beside other clusters on the same three cores. The failure was not traced. TestPlainScriptsStayCaughtThoughTheirInputRunsOutForAMoment holds the rule.
+A trace showed one way: a read had ended exactly between two commands, so the rest looked new. So once a connection's script is caught, those that follow within two timeouts are too, until it has been answered ([why](caught-2-new-scripts-were-refused-after-a-failover.md)). Plain scripts are included.
+The marked test then passed 59 times of 60 with the last two forms of that rule, beside other clusters on the same three cores. The failure was not traced. TestPlainScriptsStayCaughtThoughTheirInputRunsOutForAMoment holds the rule.
 
 **What is open.** A node that does not get to a script within those two timeouts runs it, as a starved one may. See also [ledger-2](ledger-2-late-behind-scripts-on-a-tagged-connection.md).
 

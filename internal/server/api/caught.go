@@ -49,7 +49,7 @@ func (e *elections) note(m *cluster.Map, now election) (found bool) {
 
 // takeUnread marks r if an election has caught it, and reports whether it goes in spite of the intake's decision.
 // A plain write is left alone: a bulk load would get errors at every change of leader, and its client has asked for no verdict.
-// Scripts are the exception, since a few hundred can take seconds. Once one is caught, so are those that follow, until all have been answered.
+// Scripts are the exception, since a few hundred can take seconds. Once one is caught, so are those that follow, until it has been answered.
 func (c *conn) takeUnread(r *request.Request, next decision) bool {
 	script := c.client.command.script != noScript
 	if r.Kind != request.Write || r.ID.IsZero() && !script || r.FailFast {
@@ -58,7 +58,7 @@ func (c *conn) takeUnread(r *request.Request, next decision) bool {
 	e := &c.server.elections
 	latest := &(*e.latest.Load())[r.Group]
 	since, timeout := c.now-latest.at, max(latest.timeout, leastTimeout)
-	if c.calls == 0 {
+	if c.calls <= c.intake.followers {
 		c.intake.scriptCaught = 0
 	}
 	cameBefore := c.intake.behindSince < latest.at || script && c.intake.scriptCaught >= latest.at
@@ -71,6 +71,10 @@ func (c *conn) takeUnread(r *request.Request, next decision) bool {
 	r.CaughtBy = latest.term
 	if script {
 		c.intake.scriptCaught = c.now
+		c.intake.followers++
+		if c.intake.behindSince < latest.at {
+			c.intake.followers = 0
+		}
 	}
 	e.taken.Add(int64(r.Cost()))
 	return next != take

@@ -31,9 +31,9 @@ func TestNewScriptsAreNotCaughtOnceABacklogHasBeenServedInTime(t *testing.T) {
 	const elected = time.Second
 	c := &conn{server: new(Server)}
 	c.server.elections.note(&cluster.Map{Groups: []cluster.Group{{Leader: 1, Term: 3}}}, election{elected, leastTimeout})
-	c.now, c.intake.behindSince = elected+1, elected-1
+	c.now, c.intake.behindSince, c.calls = elected+1, elected-1, 1 // each is read while the last is open
 	c.client.command, _ = lookup([][]byte{[]byte("eval"), nil, nil})
-	for _, want := range []uint64{3, 0} {
+	for _, want := range []uint64{3, 3, 0} {
 		r := request.Request{Kind: request.Write, Write: command.NewVoid(outcome.Cancelled)}
 		if c.takeUnread(&r, take); r.CaughtBy != want {
 			t.Errorf("a script is caught by term %d, want %d", r.CaughtBy, want)

@@ -39,6 +39,7 @@ type intake struct {
 
 	behindSince  time.Duration // when the first request was read since the input last ran out between two commands, or zero
 	scriptCaught time.Duration // when it last read a script that an election had caught
+	followers    int           // scripts that have counted as caught only for following such a one
 	waitingSince time.Duration // when input was first left waiting, or zero if it has since been emptied
 	resends      int
 	resent       time.Duration // the latest
