@@ -95,7 +95,7 @@ Measured as in [207](207-what-the-fixes-cost.md), against the commit before thes
 
 **Tests.** TestWritesWithIDsThatAnElectionCatchesUnreadAreReadWithoutCredit, TestAWriteThatWasCaughtUnreadIsCancelledIfNoRoundFits, TestWhatALineCannotCommitInTimeAfterAnElectionIsCancelled, and the two of `settle/caught_test.go`.
 
-A model that tested these changes found that the origin cancelled marked writes after 350 ms even if there was no queue (caught-2). It now does so only if its last round took a sixteenth of a timeout. TestAWriteThatWasCaughtUnreadIsNotCancelledWithoutAQueue shows that.
+A model that tested these changes found that the origin cancelled marked writes after 350 ms even if there was no queue (caught-2). It now does so only if its last round took a sixteenth of a timeout longer than disks and distance explain. TestAWriteThatWasCaughtUnreadIsNotCancelledWithoutAQueue shows that.
 
 ## A backlog of 100,000 (K34)
 

@@ -40,7 +40,7 @@ func (ws *writes) watchBacklog() {
 // That is all there is to go by for a backlog that is still being read, since its length is not known.
 func (ws *writes) noTimeForARound() bool {
 	timeout, since := max(ws.w.ElectionTimeout, leastBacklogTimeout), ws.w.Since(ws.view.elected)
-	queued := ws.credit.served > 0 && ws.credit.round >= timeout/16 // or else a cancellation would be no quicker
+	queued := ws.credit.served > 0 && ws.credit.round >= 2*ws.w.Health.WriteTime()+timeout/16 // or else a cancellation would be no quicker
 	return queued && since >= 3*timeout/4 && since+3*ws.credit.round/2 >= 7*timeout/4
 }
 
