@@ -28,8 +28,11 @@ type arrival struct {
 
 func (a *arrival) loading() bool { return a.task != nil && !a.task.Done() }
 
-// Arriving reports whether a snapshot is on its way to the disk. The replica may then save none of its own.
-func (c *Receiver) Arriving() bool { return c.fetch != nil && c.fetch.arrival != nil }
+// Landing reports whether a fetched snapshot has been committed to the disk, and is about to replace
+// the state. The replica may then save none of its own. Until then it must, or it would pin its node's log.
+func (c *Receiver) Landing() bool {
+	return c.fetch != nil && c.fetch.arrival != nil && c.fetch.arrival.committed
+}
 
 // Exchange returns the snapshot that [Follower.Restore] is offering, and takes over the state that it replaces.
 func (c *Receiver) Exchange(old *kv.State) (*kv.State, disk.SnapshotMeta) {
@@ -39,19 +42,14 @@ func (c *Receiver) Exchange(old *kv.State) (*kv.State, disk.SnapshotMeta) {
 	return state, a.meta
 }
 
-// beginArrival makes ready for the snapshot whose first chunk has come, if it can yet.
+// beginArrival makes ready for the snapshot whose first chunk has come.
 func (c *Receiver) beginArrival(f *fetch) error {
-	// A snapshot that is already committed to the disk must land first, or it could land last.
-	if s := c.saver.saving; s != nil && s.source == nil {
-		return nil
-	}
 	c.follower.Drain()
 	meta := f.inbox[0].Meta
 	if meta.Index <= c.state.Commit || meta.Index < c.saver.saved {
 		return errOvertaken
 	}
-	c.saver.Abort()
-	f.arrival = &arrival{meta: meta, loader: kv.NewLoader(c.group, c.w.Memory, c.w.Rand.Uint64()), writer: c.w.Disk.BeginSnapshot(meta)}
+	f.arrival = &arrival{meta: meta, loader: kv.NewLoader(c.group, c.w.Memory, c.w.Rand.Uint64()), writer: c.w.Disk.BeginFetched(meta)}
 	return nil
 }
 
@@ -74,6 +72,11 @@ func (c *Receiver) advanceArrival(f *fetch) (more bool, err error) {
 		return false, errOvertaken
 	case !c.follower.Status().MayStore:
 	case a.state != nil:
+		// A snapshot that is already committed to the disk must land first, or it could land last.
+		if s := c.saver.saving; s != nil && s.source == nil {
+			break
+		}
+		c.saver.Abort()
 		a.writer.Commit()
 		a.committed = true
 	case len(f.inbox) > 0 && a.writer.Ready():

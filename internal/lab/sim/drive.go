@@ -113,6 +113,10 @@ func (d *drive) BeginSnapshot(meta disk.SnapshotMeta) disk.SnapshotWriter {
 	return &draft{d: d, snapshot: snapshot{SnapshotMeta: meta}}
 }
 
+func (d *drive) BeginFetched(meta disk.SnapshotMeta) disk.SnapshotWriter {
+	return d.BeginSnapshot(meta)
+}
+
 // BeginDelta takes a delta whatever its size, up to a few in a row.
 func (d *drive) BeginDelta(meta disk.SnapshotMeta, delta disk.Delta) disk.SnapshotWriter {
 	base := d.written[meta.Group].snapshot

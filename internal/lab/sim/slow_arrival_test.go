@@ -3,8 +3,9 @@ package sim
 import (
 	"testing"
 
+	"github.com/tallyhoe/verdict/internal/core/disk"
 	"github.com/tallyhoe/verdict/internal/core/message"
-	"github.com/tallyhoe/verdict/internal/lab/mark"
+	"github.com/tallyhoe/verdict/internal/lab/history"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
@@ -35,7 +36,7 @@ func (s *stage) stallArrival() (finish func()) {
 }
 
 func TestAReplicaReleasesTheLogWhileASnapshotArrives(t *testing.T) {
-	tell(mark.OpenBug(t, "bounds-6", "its own snapshot covers"), 3, func(s *stage) {
+	tell(t, 3, func(s *stage) {
 		finish := s.stallArrival()
 		applied := s.a.replica(0).Applied
 		s.snapshotEvery = 1
@@ -45,4 +46,46 @@ func TestAReplicaReleasesTheLogWhileASnapshotArrives(t *testing.T) {
 		s.awaitCatchUp(s.a, timeout)
 		s.must(s.marks["snapshot.sent"] == 1, "the transfer does not start over")
 	})
+}
+
+// A lastDraft is a drive that remembers the latest snapshot of a replica's own. It takes only whole ones.
+type lastDraft struct {
+	*drive
+	own *draft
+}
+
+func (l *lastDraft) BeginDelta(disk.SnapshotMeta, disk.Delta) disk.SnapshotWriter { return nil }
+
+func (l *lastDraft) BeginSnapshot(meta disk.SnapshotMeta) disk.SnapshotWriter {
+	l.own = l.drive.BeginSnapshot(meta).(*draft)
+	return l.own
+}
+
+func TestAFetchedSnapshotLandsAfterTheReplicasOwnOrInsteadOfIt(t *testing.T) {
+	for name, chunkSize := range map[string]int{"committed": 1 << 20, "half written": 512} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, 3, func(s *stage) {
+				finish := s.stallArrival()
+				s.a.process.world.ChunkSize = chunkSize
+				watched := &lastDraft{drive: &s.a.process.drive}
+				s.a.process.world.Disk = watched
+				s.a.diskStalled, s.snapshotEvery = true, 1
+				s.pass(timeout / 4)
+				s.must(watched.own != nil && (len(watched.drafts) == 1) == (name == "committed"), "its own snapshot is "+name)
+
+				finish()
+				s.moment()
+				watched.own.queued = -1000 // the disk would now take all the rest of it
+				s.moment()
+				s.must(len(watched.drafts) == 1, "only one snapshot at a time is committed")
+				s.a.diskStalled = false
+				s.awaitCatchUp(s.a, 2*timeout)
+				s.must(s.marks["snapshot.sent"] == 1, "the transfer does not start over")
+
+				s.a.crash(false)
+				s.heal()
+				s.expectValue(s.a, 29, history.Value([]byte(seatValue(29))))
+			})
+		})
+	}
 }

@@ -35,6 +35,7 @@ type draft struct {
 	base    *snapshotFile // the file that it is a delta to, or nil
 	most    int64         // about how large it may get
 	paced   bool          // it was asked for by the planner, so only the log waits for it
+	fetched bool          // it takes no turn of the planner's
 	encoder *snapshot.Writer
 	pages   pageWriter
 	work    chan struct{} // for the goroutine: queue, committed or err has changed
@@ -52,12 +53,23 @@ func (s *Store) BeginSnapshot(meta disk.SnapshotMeta) disk.SnapshotWriter {
 	return s.beginDraft(meta, nil, math.MaxInt64, (*draft).save)
 }
 
+// BeginFetched implements [disk.Disk].
+func (s *Store) BeginFetched(meta disk.SnapshotMeta) disk.SnapshotWriter {
+	return s.startDraft(&draft{meta: meta, most: math.MaxInt64, fetched: true}, (*draft).save)
+}
+
 func (s *Store) beginDraft(meta disk.SnapshotMeta, base *snapshotFile, most int64, save func(*draft) error) *draft {
-	d := &draft{store: s, meta: meta, base: base, most: most, work: make(chan struct{}, 1), moved: make(chan struct{}, 1)}
-	d.pages.full, d.paced = d.push, s.planner.wants(meta.Group)
+	return s.startDraft(&draft{meta: meta, base: base, most: most}, save)
+}
+
+func (s *Store) startDraft(d *draft, save func(*draft) error) *draft {
+	d.store, d.work, d.moved = s, make(chan struct{}, 1), make(chan struct{}, 1)
+	d.pages.full, d.paced = d.push, s.planner.wants(d.meta.Group)
 	_, _ = d.pages.Write(make([]byte, snapshot.HeadSize)) // it cannot fail
-	d.encoder = snapshot.NewWriter(&d.pages, meta)
-	s.planner.begin(meta.Group, base != nil)
+	d.encoder = snapshot.NewWriter(&d.pages, d.meta)
+	if !d.fetched {
+		s.planner.begin(d.meta.Group, d.base != nil)
+	}
 	s.logCeiling.tried.Store(int64(s.sinceOpen()))
 	if !s.spawn(func() { d.end(save(d)) }) {
 		d.end(errAborted)
@@ -111,7 +123,9 @@ func (d *draft) change(do func()) {
 }
 
 func (d *draft) end(err error) {
-	d.store.planner.end(d.meta.Group)
+	if !d.fetched {
+		d.store.planner.end(d.meta.Group)
+	}
 	d.mu.Lock()
 	d.done, d.err, d.queue = true, err, nil
 	d.mu.Unlock()
