@@ -42,6 +42,10 @@ The finder's script, on four cores. Each row is one run, unless it has two figur
 - Excusing a delay that has grown without a gap, while the lane is full, was meant for N6's test. It did not pass that, and failed TestABusyNodeWhoseLinksBecomeLongIsSlow.
 - Pacing the lanes' sockets below the link's rate was not built. By cause 1, it would only have given the clients more of the queue.
 
+With all the rules, the audit's `narrow-burst` passed ten runs of ten, and **the script nine of ten.** No node said `unknown`, and 128 to 206 calls waited 2 s.
+In the run that failed, the controller wanted to move one node's groups from the start, and did so as the burst ended. One verdict then took 865 ms.
+After [lineage-3](lineage-3-a-past-congestion-excused-a-slow-leader.md)'s fix, the audit passed two runs of two, and the script one of two, again with one late verdict (937 ms).
+
 ## Cost
 
 A real failure during a congestion is noticed later, by up to 5 s, unless the process closes its connections. The same holds for a while after all links have become longer: a node takes a second to get used to each millisecond.
@@ -59,6 +63,6 @@ Three nodes on four cores, in turn with ace6f637. Other changes lie between the 
 This kernel cannot delay packets, so long links were only simulated: with round trips of 50 and 100 ms, bursts of 18 writes took within 5% of the time before.
 The simulator does not count bytes on the wire as waiting, and a socket does. So a long link may have up to 4 MiB on its way before it has shown any speed.
 
-**What is left.** While the uploads fill the link, a round trip takes a second, and a write needs several. The proxy and the Go client then time out, and say `unknown`: 6 and 33 times in those two runs, against 169.
+**What is left.** While the uploads fill the link, a round trip takes a second, and a write needs several. The proxy and the Go client then time out, and say `unknown`: 6 to 15 times in a run, against 169.
 
 **Tests.** TestLossesInAFullQueueDeposeNoLeader and TestSmallWritesPassABurstOfLargeOnes fail without the fix. TestACutIsNoticedWhileQueuesAreFull and TestACutIsNoticedAsSoonAsEverOnceQueuesAreEmpty bound the cost.

@@ -21,6 +21,7 @@ func (c congestion) value(now time.Duration) time.Duration {
 
 // reviewCongestion returns the gap that a queue may cause now. Only answers count, so a cut lengthens no wait.
 // The queues do not all empty at once, so a congestion fades slowly, but it is over when the last has.
+// It is soon forgotten then, or it would excuse the next neighbour that is slow by itself.
 func (m *Monitor) reviewCongestion() time.Duration {
 	delays := make([]time.Duration, 0, 16)
 	for _, p := range m.peers {
@@ -32,6 +33,11 @@ func (m *Monitor) reviewCongestion() time.Duration {
 		return 0
 	}
 	slices.Sort(delays)
+	if slices.Max(delays) > m.floor/2 || m.now < m.burstUntil {
+		m.lastQueue = m.now
+	} else if m.now-m.lastQueue >= calmAfter {
+		m.congestion = congestion{}
+	}
 	if most := min(delays[(len(delays)-1)/2], longestRepair/repairTrips); most > m.congestion.value(m.now) {
 		m.congestion = congestion{most, m.now}
 	}

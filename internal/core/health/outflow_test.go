@@ -42,3 +42,17 @@ func TestALongLinkNeedNotEarnItsFirstRoundTrip(t *testing.T) {
 		t.Errorf("a long link may have %d bytes on its way, and a short one %d", long, short)
 	}
 }
+
+func TestACongestionThatIsOverExcusesNoSlowNode(t *testing.T) {
+	m := newMesh()
+	m.echoing = true
+	m.run(time.Second)
+	m.queueAt(200*ms, nodes...)
+	m.run(2 * time.Second)
+	m.heal()
+	m.run(1500 * ms)
+	m.queueAt(100*ms, 1)
+	if m.until(2*time.Second, m.agreed) == never {
+		t.Error("it is not demoted")
+	}
+}

@@ -28,6 +28,7 @@ const (
 	repairTrips        = 6
 	burstRepair        = 400 * time.Millisecond
 	longestRepair      = 5 * time.Second
+	calmAfter          = time.Second
 	congestionHalfLife = 2 * time.Second
 
 	starvedTurn = 5 // election timeouts; see TurnTime
