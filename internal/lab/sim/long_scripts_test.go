@@ -12,7 +12,7 @@ const longLoop = "for i = 1, 60000 do local x = i + 1 end "
 // incrByScript is incr as a script, which runs the given source first.
 func (s *stage) incrByScript(source string) *job {
 	j := s.incr(0)
-	j.write, _ = commandNamed("EVAL").Write(nil, [][]byte{[]byte("eval"), []byte(source + "return redis.call('incr', KEYS[1])"), []byte("1"), []byte(j.key)})
+	j.write, _ = commandNamed("EVAL").Write(nil, [][]byte{[]byte("eval"), compiled(source + "return redis.call('incr', KEYS[1])"), []byte("1"), []byte(j.key)})
 	j.room = replyRoom
 	return j
 }

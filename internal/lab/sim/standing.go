@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tallyhoe/verdict/internal/core/lua"
 	"github.com/tallyhoe/verdict/internal/lab/history"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/command"
@@ -47,7 +48,7 @@ func (s *sim) spelt(g cluster.GroupID, format string, args ...any) *job {
 		j.id = s.newID(0)
 		if j.id[len(j.id)-2]%3 == 0 { // a script that makes the one call must do just what the command does
 			c, j.room = commandNamed("EVAL"), replyRoom
-			words = append([][]byte{[]byte(c.Name), []byte("return redis.call(unpack(ARGV))"), []byte("1"), []byte(j.key)}, words...)
+			words = append([][]byte{[]byte(c.Name), compiled("return redis.call(unpack(ARGV))"), []byte("1"), []byte(j.key)}, words...)
 		}
 		j.write, err = c.Write(nil, words)
 	}
@@ -131,4 +132,12 @@ func spell(v value.Value) (items []history.Item) {
 		return []history.Item{history.Won(true)}
 	}
 	return []history.Item{history.Nil()}
+}
+
+// compiled returns a script that the process has in its cache. Otherwise its first run would be more work than in any later seed.
+func compiled(source string) []byte {
+	if err := lua.Check([]byte(source)); err != nil {
+		panic(err)
+	}
+	return []byte(source)
 }
