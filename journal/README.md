@@ -199,3 +199,5 @@ Models wrote and checked all of it. An entry describes the code of its time, and
 - [205. What the last fresh seeds found](205-what-the-last-fresh-seeds-found.md)
 - [206. Two torn starts hid the log](206-two-torn-starts.md)
 - [207. What the fixes cost](207-what-the-fixes-cost.md)
+- [208. A deadline in every queue](208-a-deadline-in-every-queue.md)
+- [209. What the later fixes cost](209-what-the-later-fixes-cost.md)

@@ -24,7 +24,7 @@ Some were found twice: A4 is P3, M11 is X8, M14 is F3, S3 is X1, W2 is P5, and W
 - [A30. After a pause of its origin, a write that was ahead could still take effect late](A30-a-pause-hid-that-a-write-was-ahead.md)
 - [A40. At the hard limit, a small command of many words was refused](A40-a-small-command-of-many-words.md)
 - [A41. A `WATCH` that had no room left parked commands unanswered](A41-parked-commands-behind-a-refused-watch.md)
-- [A42. At the hard limit on memory, a large write waits for room, also in a failover](A42-a-large-write-waits-for-room.md) **open**
+- [A42. At the hard limit on memory, a large write waits for room, also in a failover](A42-a-large-write-waits-for-room.md)
 - [A50. After one refused `WATCH`, a pooled connection said `CROSSSLOT` for good](A50-a-refused-watch-kept-its-slot.md)
 - [A51. A `FAILFAST` write is not refused by a node that cannot bound the floor](A51-no-refusal-without-a-known-floor.md)
 - [A60. Old news of group time was taken for current, and made answers wrong](A60-old-news-of-group-time.md)
@@ -138,7 +138,7 @@ Some were found twice: A4 is P3, M11 is X8, M14 is F3, S3 is X1, W2 is P5, and W
 - [G100. On a long link, one caller who left got the next writes refused](G100-a-caller-left-on-a-long-link.md)
 - [G101. The Go client took its own full queue for a failed node](G101-a-full-queue-was-taken-for-a-failed-node.md)
 - [G102. When all its connections died silently, the Go client waited 2 to 4 s](G102-all-connections-died-silently.md)
-- [G103. If it cannot see that its connections are dead, the Go client still waits 2 to 4 s](G103-dead-connections-that-cannot-be-seen.md) **open**
+- [G103. If it cannot see that its connections are dead, the Go client still waits 2 to 4 s](G103-dead-connections-that-cannot-be-seen.md)
 - [G104. The probe of dead connections left the idle ones open](G104-a-probe-left-idle-connections-open.md)
 - [G110. After two changes in a row, the Go client kept the old settings for five old timeouts](G110-two-changes-of-the-map-in-a-row.md)
 - [G120. A Go client that only wrote stayed with a cut-off replica](G120-a-writer-stayed-with-a-cut-off-replica.md)
@@ -307,20 +307,33 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [audit-2. After clocks had been fast, holds by `PXAT` ended at once](audit-2-a-unix-time-after-fast-clocks.md)
 - [audit-3. One clock that was 6 s fast made another node's restart stop half the groups](audit-3-one-fast-clock-ended-a-proof.md)
 - [audit-4. Disks hung as a move ended, the power failed, and the group stayed down](audit-4-a-removed-replica-went-too-soon.md)
-- [backup-1. A backup that is spliced from two passes `--verify`](backup-1-a-spliced-backup-passes.md) **open**
-- [backup-2. `restore` does not check that the data fits](backup-2-a-restore-does-not-check-for-room.md) **open**
+- [backup-1. A backup that was spliced from two passed `--verify`](backup-1-a-spliced-backup-passes.md)
+- [backup-2. `restore` did not check that the data fits](backup-2-a-restore-does-not-check-for-room.md)
+- [bounds-1. Releases of small holds could still kill a node](bounds-1-small-releases-with-larger-replies.md)
+- [bounds-2. Redis closed an import that waited](bounds-2-redis-closed-a-waiting-import.md)
+- [bounds-3. An export with a new secret dialled only the node that it was given](bounds-3-an-export-dialled-only-its-first-node.md)
+- [bounds-4. A snapshot with a damaged inode cannot be replaced](bounds-4-a-damaged-inode-keeps-its-name.md) **open**
+- [bounds-5. A secret from a pipe was read twice](bounds-5-a-piped-secret-was-read-twice.md)
+- [bounds-6. A slow transfer of one group pinned its node's whole log](bounds-6-a-slow-transfer-pinned-the-log.md)
+- [bounds-7. Refusals under IDs of many dates killed a node](bounds-7-refusals-of-many-dates.md) **open**
 - [carts-1. The repair of carts refunded a cart twice, and oversold a pool](carts-1-the-repair-refunded-twice.md)
 - [carts-2. The repair brought back a refunded sale, and voided the next buyer's cart](carts-2-the-repair-revived-a-refunded-sale.md)
 - [carts-3. The repair voided a paid cart for a void cart's lock](carts-3-a-dead-lock-voided-a-paid-cart.md)
 - [carts-4. With no loss, the repair brought back a deleted show's sales](carts-4-the-repair-revived-deleted-sales.md)
 - [carts-5. The Python package could not connect with RESP3](carts-5-python-failed-with-resp3.md)
-- [carts-6. An ID that an old package began gets `IDREUSED` from a new one](carts-6-an-old-packages-id-is-refused.md)
+- [carts-6. An ID that an old package began got `IDREUSED` from a new one](carts-6-an-old-packages-id-is-refused.md)
+- [caught-1. A busy proxy stopped cancelling](caught-1-a-busy-proxy-stopped-cancelling.md)
+- [caught-2. New scripts were refused after a failover was over](caught-2-new-scripts-were-refused-after-a-failover.md)
+- [The leads of two models that tested the clients](clients-leads.md)
 - [commands-1. One small transaction made a node allocate gigabytes](commands-1-a-small-transaction-took-gigabytes.md)
 - [commands-2. Scripts differed from Redis in ways that the reference did not list](commands-2-scripts-differed-from-redis.md)
-- [consensus-1. After two old disks returned, nodes disagreed on a key for good](consensus-1-two-histories-unnoticed.md) **open**
+- [consensus-1. After two old disks returned, nodes disagreed on a key for good](consensus-1-two-histories-unnoticed.md)
 - [consensus-2. One entry that did not fit ended four processes, at every start](consensus-2-one-entry-ended-four-processes.md)
 - [consensus-3. One restart, while dead nodes were drained, stopped groups until an operator acted](consensus-3-one-start-ended-anothers-proof.md)
 - [core-1. A transaction that was told `no-room` then committed](core-1-a-refused-transaction-committed.md)
+- [cuts-1. After one hiccup, the proxy refused a library's steady stream for good](cuts-1-one-hiccup-refused-a-stream-for-good.md)
+- [cuts-2. Four kinds of long cut went unnoticed](cuts-2-long-cuts-went-unnoticed.md)
+- [cuts-3. A script past a limit on depth left half a transaction](cuts-3-a-deep-script-left-half-a-transaction.md)
 - [data-1. One committed transaction killed its group's replicas at every start](data-1-a-transaction-killed-its-replicas-at-every-start.md)
 - [data-2. A pipeline through the proxy ran past the memory limit](data-2-a-sequence-ran-past-the-memory-limit.md) **open**
 - [data-3. Watching an absent key took a transaction past the leader's bounds](data-3-unforeseen-work-counted-as-free.md)
@@ -330,7 +343,7 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [data-8. Two encoded writes put a group into a loop of panics](data-8-a-wrong-forecast-made-replicas-panic.md)
 - [data-9. A reader that was behind got `TRIMMED` in a rolling restart](data-9-a-rolling-restart-trimmed-a-reader.md)
 - [dates-1. The proxy said `UNKNOWN` to thousands of holds, with no fault](dates-1-batches-began-without-time.md)
-- [dates-2. A value over the limit left half a transaction](dates-2-a-large-value-left-half-a-transaction.md) **open**
+- [dates-2. A value over the limit left half a transaction](dates-2-a-large-value-left-half-a-transaction.md)
 - [dates-3. A late `DEL` still undid a sale, if much input followed it](dates-3-a-hang-up-behind-input.md)
 - [Defaults that were unsafe, and the leads of the tools' testers](defaults-what-was-unsafe.md)
 - [design-1: a new leader's queue had no deadline](design-1-a-new-leaders-queue-had-no-deadline.md)
@@ -338,19 +351,24 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [design-3. An entry's offsets wrapped, and its snapshot could not be loaded](design-3-an-entrys-offsets-wrapped.md)
 - [disks-1. A log filled its own disk, and could never be cut](disks-1-a-log-filled-its-own-disk.md)
 - [disks-2. Plain `GETSET`s of large values filled small disks](disks-2-replies-filled-the-disk.md) **open**
+- [disks-3. A damaged inode kept a node from repairing itself](disks-3-a-damaged-inode-stopped-a-node.md)
 - [doors-1. Naming the cluster locked the operator out of full nodes](doors-1-a-named-cluster-locked-the-operator-out.md)
 - [doors-2. A renewed node with a slow clock refused older certificates](doors-2-a-renewed-node-refused-older-certificates.md)
 - [doors-3. A distant fleet never got into a small node](doors-3-a-distant-fleet-never-got-in.md)
 - [doors-4. `changes` and `user` hung under flock(1)](doors-4-tools-hung-under-flock.md)
 - [F20. A test waited for a node that was no longer the controller](F20-a-test-waited-for-a-former-controller.md)
+- [F21. The load generator resent a cancelled ID for ever](F21-the-generator-resent-a-cancelled-id.md)
+- [F22. A test forbade a rightful cancellation](F22-a-test-forbade-a-rightful-cancellation.md)
+- [F23. A seed depended on the cache of scripts](F23-a-seed-depended-on-a-cache.md)
+- [F24. A new leader that froze was spared for two election timeouts](F24-a-frozen-new-leader-was-spared.md)
 - [fences-1. Under a leader with a fast clock, a restart was deaf for a second](fences-1-a-restart-was-deaf-for-a-second.md)
 - [fences-2. One fast clock ended a proof if the voter that agreed was a second late](fences-2-a-late-voter-could-not-save-a-proof.md)
 - [fences-3. A node with a slow clock ended another voter's proof](fences-3-a-slow-clock-ended-anothers-proof.md)
-- [fences-4. A replica with another history can be elected, and stop the others](fences-4-a-restart-forgets-a-stop.md) **open**
+- [fences-4. A replica with another history was elected, and stopped the others](fences-4-a-restart-forgets-a-stop.md)
 - [fences-5. A restart overwrites a replica that had stopped](fences-5-a-restart-overwrote-a-stopped-replica.md)
 - [fences-6. A lossy recovery left a group on one voter](fences-6-a-recovery-left-one-voter.md)
 - [gateway-1. `List` of a `Tag` left out keys whose tag is not at their start](gateway-1-a-tags-listing-left-out-keys.md)
-- [gateway-2. A planned stop cut a pipeline, and go-redis ran it twice](gateway-2-a-stop-within-a-pipeline.md) **open**
+- [gateway-2. A planned stop cut a pipeline, and go-redis ran it twice](gateway-2-a-stop-within-a-pipeline.md)
 - [gateway-3. A script's own error passed for a node's verdict](gateway-3-a-scripts-error-passed-for-a-verdict.md)
 - [gateway-4. A planned stop made ioredis repeat a write that was answered](gateway-4-a-stop-reset-a-busy-client.md)
 - [gateway-5. A pipeline's timeouts added up, and go-redis ran it twice](gateway-5-a-pipelines-timeouts-added-up.md) **open**
@@ -361,20 +379,23 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [gateway-10. In Node, a group that was down stalled holds on a healthy one](gateway-10-a-dead-group-stalled-node.md)
 - [gateway-11. An ID that Go began could not be resumed from Python](gateway-11-an-id-could-not-change-language.md)
 - [gateway-12. A plain `DEL` ran 2.4 s after its client had gone](gateway-12-a-del-outlived-its-client.md)
+- [gateway-13. A stalled disk hid a hang-up, and a pipeline's `DEL`s undid sales](gateway-13-a-stall-hid-a-hang-up.md) **open**
+- [The leads of the model that tested the clients and the proxy](gateway-leads-what-became-of-them.md)
 - [guards-1. A revoked secret still read, deleted and administered, minutes later](guards-1-a-revoked-secret-still-worked.md)
 - [guards-2. A role that was given back never reached a running proxy](guards-2-a-role-given-back.md)
 - [guards-3. Runs of `verdict user` at the same time erased the existing users](guards-3-parallel-runs-erased-users.md)
 - [guards-4. `import` showed Redis's password in the process list](guards-4-a-password-in-the-process-list.md)
 - [guards-5. The proxy took only a certificate that was marked as a node's](guards-5-a-proxy-needed-a-nodes-certificate.md)
 - [guards-6. Another site's page started profiles on a default node](guards-6-a-page-started-profiles.md) **open**
-- [guards-7. A backup that was taken in mid-sale restored half carts](guards-7-a-restore-left-half-carts.md) **open**
+- [guards-7. A backup that was taken in mid-sale restored half carts](guards-7-a-restore-left-half-carts.md)
 - [guards-8. One command of a writer made snapshots and backups unloadable](guards-8-one-command-made-snapshots-unloadable.md)
 - [guards-9. A transaction of PEXPIREs made a healthy cluster say `unknown`](guards-9-deadlines-made-the-feed-copy-gigabytes.md)
 - [guards-10. An encoded WATCH escaped the limit of 1,024 keys](guards-10-an-encoded-watch-had-no-limit.md)
 - [guards-11. Strangers who never logged in crashed a small node](guards-11-strangers-crashed-a-small-node.md)
 - [history-1. A follower that was catching up gave a stale `PTTL`](history-1-a-stale-time-to-live.md)
-- [history-3. A plain write that had waited in a cut undid a sale](history-3-a-write-that-waited-in-a-cut.md) **open**
+- [history-3. A plain write that had waited in a cut undid a sale](history-3-a-write-that-waited-in-a-cut.md)
 - [history-4. A hold lasted seconds too long when leaders failed in turn](history-4-a-hold-outlived-its-time.md)
+- [history-6. One burst of large writes on narrow links stopped service](history-6-a-burst-on-narrow-links.md)
 - [history-7. `TRIMMED` for changes that were still kept](history-7-trimmed-for-changes-that-were-kept.md) **open**
 - [history-8 (K7). go-redis repeated a pipeline that was served slowly](history-8-a-slow-pipeline-ran-twice.md)
 - [history-9: verdicts waited behind scripts](history-9-verdicts-waited-behind-scripts.md) **open**
@@ -385,10 +406,15 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [history-15. A verdict waits behind another group's reply](history-15-a-verdict-behind-another-reply.md)
 - [history-16. The guide's stock client could repeat a write](history-16-the-guide-let-libraries-resend.md)
 - [history-17: `FAILFAST` writes waited in line at the proxy](history-17-failfast-writes-waited-in-line.md)
-- [history-18. A starved cold start waits for the grace period again and again](history-18-a-starved-cold-start.md) **open**
+- [history-18. A starved cold start waited for the grace period again and again](history-18-a-starved-cold-start.md)
+- [instant-1. An interrupted repair hid a lock from the gateways](instant-1-an-interrupted-repair-hid-a-lock.md)
+- [instant-2. One node that was cut off cost a backup its instant](instant-2-a-cut-off-node-let-the-cut-lapse.md)
+- [instant-4. `CLUSTER SLOTS` listed dead nodes, and node-redis reached no group](instant-4-dead-nodes-were-listed.md)
+- [instant-5. A missing part left a later part of its cart locked](instant-5-a-missing-part-stranded-a-lock.md)
+- [instant-6. Starved nodes found no instant for a backup](instant-6-starved-nodes-found-no-cut.md)
 - [K1. The originals of three moved folders served at once, without a committed write](K1-three-moved-folders-served-at-once.md)
 - [K9. A deposed leader said `no-room` of a committed ID](K9-a-deposed-leader-said-no-room.md)
-- [K12. `DBSIZE` is wrong in two old libraries](K12-dbsize-in-two-old-libraries.md) **open**
+- [K12. `DBSIZE` was wrong in two old libraries](K12-dbsize-in-two-old-libraries.md)
 - [K13. Time was lost when leaders died before their first stamps](K13-a-trimmed-log-renamed-its-stamp.md)
 - [K15. Suspicions of wrong answers that were never settled](K15-suspicions-that-were-never-settled.md) **open**
 - [K17. After a loss by old copies, the node with the true history panicked at each start](K17-the-true-history-panicked-at-each-start.md)
@@ -414,29 +440,35 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [K49: fresh plain writes were cancelled after the leader's clock had been moved on](K49-an-old-reading-of-a-moved-clock.md)
 - [K50. One client's fast clock made others get `no-room` after a shortage](K50-a-fast-clock-prolonged-a-shortage.md)
 - [K51. A crowd of the feed's readers makes holds fail](K51-a-crowd-of-readers-makes-holds-fail.md) **open**
-- [last-1. A `DEL` behind a block can still run 100 ms after its client has gone](last-1-a-del-just-after-a-hang-up.md) **open**
+- [K52. A plain write that takes over 400 ms from the proxy to its node is always refused](K52-a-slow-way-from-the-proxy.md) **open**
+- [last-1. A `DEL` behind a block could still run 100 ms after its client had gone](last-1-a-del-just-after-a-hang-up.md)
+- [Eight suspicions about the core and its storage](leads-of-consensus-core-and-storage.md)
+- [ledger-1. With TLS, a connection's first commands were refused](ledger-1-first-commands-over-tls-were-refused.md)
+- [ledger-2. Verdicts were late behind scripts on a tagged connection too](ledger-2-late-behind-scripts-on-a-tagged-connection.md)
+- [lineage-3. A congestion that was over excused the next slow leader](lineage-3-a-past-congestion-excused-a-slow-leader.md)
 - [meter-1. On 64 groups, COPYs still killed the nodes](meter-1-many-groups-ran-past-the-memory-limit.md) **open**
 - [meter-2. One client that watched free seats made other clients' scripts wait for seconds](meter-2-a-watcher-held-up-other-clients-scripts.md)
 - [meter-3. Transactions of long floats, within the limit, caused elections](meter-3-long-floats-in-many-groups-caused-elections.md)
+- [mute-1. A node that could not send let an ID expire](mute-1-a-muted-node-let-an-id-expire.md) **open**
 - [operator-1. `import` left out a quarter of the keys, and exited with 0, if Redis restarted](operator-1-an-import-lost-keys-to-a-restart.md)
 - [operator-2. After a full disk, `verdict changes >> file` had no whole line for a change](operator-2-an-export-lost-a-line.md)
 - [operator-3. One key with the reserved prefix stopped `import` on every run](operator-3-a-reserved-key-stopped-an-import.md)
-- [orders-1. After a lossy recovery, old replicas that returned served again](orders-1-old-replicas-outran-the-news.md) **open**
+- [orders-1. After a lossy recovery, old replicas that returned served again](orders-1-old-replicas-outran-the-news.md)
 - [orders-2. A lossy recovery overfilled the survivors](orders-2-a-lossy-recovery-overfilled-the-survivors.md)
 - [orders-3. On narrow links a lossy recovery failed, whatever `--timeout` was](orders-3-a-call-had-five-seconds.md)
 - [orders-4. A restore through one port never succeeded on narrow or long links](orders-4-a-restore-through-one-port.md)
 - [orders-5. With one link cut, an empty node replaced a node that was serving](orders-5-an-empty-node-replaced-a-serving-one.md)
-- [A lead of the packages' tester. `follow` could show a sold seat as free for a moment](packages-lead-follow-undid-its-listing.md)
-- [packages-1. Stock cluster clients stay with a node that is cut off](packages-1-cluster-clients-stay-with-a-cut-off-node.md) **open**
+- [packages-1. Stock cluster clients stay with a node that is cut off](packages-1-cluster-clients-stay-with-a-cut-off-node.md)
 - [packages-2. Node's `confirmCart` threw `Refused` for a cart that was then sold](packages-2-a-refused-cart-was-sold.md)
-- [packages-3. `won` was true for a conditional write that lost](packages-3-won-was-guessed-from-the-reply.md) **open**
+- [packages-3. `won` was true for a conditional write that lost](packages-3-won-was-guessed-from-the-reply.md)
 - [packages-4. With ioredis's `stringNumbers`, every hold won](packages-4-an-option-made-every-hold-win.md)
 - [packages-6. Behind a load balancer, the proxy's clock jumped](packages-6-a-balancer-moved-the-proxys-clock.md)
 - [packages-7. On a slow link from the proxy, a plain `DEL` outlived its lease](packages-7-a-lease-on-a-slow-link.md)
+- [A lead of the packages' tester. `follow` could show a sold seat as free for a moment](packages-lead-follow-undid-its-listing.md)
 - [repair-1. A refunded cart that was open again was not named](repair-1-a-refunded-cart-was-not-named.md)
 - [repair-2. The guide had the operator overwrite another cart's lock](repair-2-the-guide-overwrote-a-lock.md)
 - [repair-3. Carts that were settled by hand were named again](repair-3-settled-carts-were-named-again.md)
-- [repair-4. A sold cart whose record is lost gets no new one](repair-4-a-sold-cart-without-a-record.md) **open**
+- [repair-4. A sold cart whose record was lost got no new one](repair-4-a-sold-cart-without-a-record.md)
 - [reports-1. `import` made Redis evict keys, which were then in neither store](reports-1-an-import-made-redis-evict.md) **open**
 - [reports-2. `import` copied nothing from a Redis that was full](reports-2-nothing-from-a-full-redis.md)
 - [reports-3. Readers that had hung up kept their memory](reports-3-readers-that-had-gone.md)
@@ -444,19 +476,29 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [reports-6. `math.random` repeated across calls](reports-6-random-numbers-repeated.md)
 - [room-1. A write that deleted a key and set it again passed for a release](room-1-a-release-that-freed-nothing.md)
 - [room-2. In a shortage, a gateway with a slow clock could release nothing](room-2-a-slow-clock-could-release-nothing.md)
-- [room-5. A plain release by script is refused while brief outcomes are at their hard limit](room-5-a-plain-release-by-script.md) **open**
+- [room-5. A plain release by script was refused while brief outcomes were at their hard limit](room-5-a-plain-release-by-script.md)
+- [runbook-1. An interrupted restore or recovery skipped the repair of carts](runbook-1-an-interrupted-restore-skipped-the-repair.md)
+- [runbook-2. A restore forgot the term and index of group 0](runbook-2-a-restore-forgot-group-0s-position.md)
+- [runbook-3. An export printed a seat's sale, and then its older hold and deletion](runbook-3-an-export-went-back-in-time.md)
+- [runbook-4. An import stopped at the same key in every run](runbook-4-an-import-stopped-at-the-same-key.md)
+- [runbook-5. An export stalled for good after a change of keys](runbook-5-an-export-kept-its-old-secret.md)
 - [sale-1. The audit's recorder took a late reply for the next one](sale-1-the-recorder-read-a-late-reply.md)
-- [sale-2. With hundreds of long scripts waiting, the proxy still says `unknown`](sale-2-unknown-behind-many-scripts.md) **open**
-- [sale-3. A second restart, while a proof is withheld, stops groups](sale-3-a-second-restart-without-a-proof.md) **open**
+- [sale-2. With hundreds of long scripts waiting, the proxy still said `unknown`](sale-2-unknown-behind-many-scripts.md)
+- [sale-3. A second restart, while a proof was withheld, stopped groups](sale-3-a-second-restart-without-a-proof.md)
 - [seller-1. Node's `finishCarts` broke carts with a key that is not UTF-8](seller-1-node-damaged-a-carts-keys.md)
 - [seller-2. After an interrupted call, Python gave the next caller its reply](seller-2-a-reply-went-to-the-next-caller.md)
 - [seller-3. A repeated cart refunded tickets that it had sold](seller-3-a-sold-part-was-voided.md)
-- [stopped-1. A stopped replica pins its node's log](stopped-1-a-stopped-replica-pins-the-log.md) **open**
+- [starved-1. Starved nodes took each other for gone](starved-1-slow-was-taken-for-cut-off.md)
+- [state-1. The outcomes of releases had no bound](state-1-releases-had-no-bound.md)
+- [state-2. A quiet group's outcomes took ten times what was counted](state-2-a-quiet-groups-outcomes-were-undercounted.md)
+- [state-3. A write that lost leaked the names of its keys](state-3-a-lost-write-leaked-its-keys.md)
+- [state-4. A release that returned its hold was refused](state-4-a-release-that-returned-its-hold.md)
+- [stopped-1. A stopped replica pinned its node's log](stopped-1-a-stopped-replica-pins-the-log.md) **open**
 - [tools-1. The systemd units killed every busy node and proxy](tools-1-the-units-killed-busy-nodes.md)
 - [tools-2. Losing a zone during `config set replicas 5` stopped groups](tools-2-four-voters-in-three-zones.md)
 - [tools-3. `restore` forgot `replicas`, so the new cluster refused every new key](tools-3-a-restore-forgot-replicas.md)
 - [tools-4. After a power cut in a move, `recover --yes` failed](tools-4-recover-left-out-the-learners.md)
 - [tools-5. With two replicas, one restart during a drain stopped the groups](tools-5-two-voters-and-a-learner-took-no-proof.md)
-- [tools-6. A voter with a failed disk counted as spare](tools-6-a-failed-disk-counted-as-spare.md) **open**
+- [tools-6. A voter with a failed disk counted as spare](tools-6-a-failed-disk-counted-as-spare.md)
 - [tools-7. An empty node that was first in `--addr` blocked `status` and `recover`](tools-7-an-empty-node-blocked-recover.md)
 - [tools-8. A `config set replicas` that was called off exited with 0](tools-8-a-growth-that-was-called-off.md)

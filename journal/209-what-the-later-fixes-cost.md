@@ -1,0 +1,16 @@
+# 209. What the later fixes cost
+
+These are the figures for the fixes that followed [journal 207](207-what-the-fixes-cost.md). Each bug's own file has the costs that only it has.
+
+## Rate and latency
+
+The same closed loop as there, on 32 quiet cores, with d0d74786 and 4725fcc1 in turn. The noisy neighbour takes half of one node's processor time.
+
+| Three runs each | d0d74786 | 4725fcc1 |
+|---|---|---|
+| Million operations a second | 1.48, 1.80, 1.79 | 1.67, 1.65, 1.96 |
+| Write p99, ms | 33.8, 21.8, 22.3 | 22.0, 22.3, 21.1 |
+| With the neighbour | 1.60, 1.66, 1.79 | 1.83, 1.65, 1.82 |
+| Its write p99, ms | 23.0, 23.2, 22.3 | 21.6, 23.2, 23.8 |
+
+The differences are within the noise.
