@@ -87,6 +87,7 @@ func (l *line) sendNext(now time.Duration) {
 
 // done is told that the batch has ended, and has finished its first n requests. Whatever
 // stopped it there may stop the next one too, so that has a single request, and later ones grow again.
+// But a write that followed several has most likely found their entry's room used up, and as many will fit again.
 func (l *line) done(n int) {
 	t := l.table
 	t.mu.Lock()
@@ -99,8 +100,12 @@ func (l *line) done(n int) {
 		return
 	}
 	now := l.batch.up.engine.Now()
-	l.most = min(2*l.most, maxParts)
-	if n < len(l.batch.reqs) {
+	switch {
+	case n >= len(l.batch.reqs):
+		l.most = min(2*l.most, maxParts)
+	case n > 1 && isWrite(l.queue[0]):
+		l.most = min(2*n, maxParts)
+	default:
 		l.most = 1
 	}
 	l.sendNext(now)
