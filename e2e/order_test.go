@@ -65,8 +65,8 @@ func TestAlternatingPipelineOutlivesLeaders(t *testing.T) {
 			leader.Kill()
 		}
 		p.progress()
-		if p.stop(); graceful && p.refused > 0 {
-			t.Errorf("a graceful stop of the leader cost %d reads", p.refused)
+		if p.stop(); graceful && p.refused > p.besideLate {
+			t.Errorf("a graceful stop of the leader cost %d reads", p.refused-p.besideLate)
 		}
 		must(t, leader.Start())
 		must(t, c.WaitReady(bounded(t)))
@@ -87,6 +87,8 @@ type pipeline struct {
 	late    int          // writes
 	stopped atomic.Bool
 	done    sync.WaitGroup
+
+	besideLate int // refused reads next to a late write; a node refuses those with it
 }
 
 const pipelineDepth = 2000
@@ -116,6 +118,7 @@ func startPipeline(t *testing.T, conn *conn, readEvery int) *pipeline {
 	})
 	p.done.Go(func() {
 		sum, lateUntil := 0, int64(0)
+		wasLate, wasLoneRefusal := false, false
 		for command := range sent {
 			if p.stopped.Load() && t.Failed() {
 				continue
@@ -124,11 +127,19 @@ func startPipeline(t *testing.T, conn *conn, readEvery int) *pipeline {
 			if time.Since(command.at) >= lease.Bound {
 				lateUntil = p.replies.Load() + 2*pipelineDepth
 			}
+			afterLate, afterLoneRefusal := wasLate, wasLoneRefusal
+			wasLate, wasLoneRefusal = false, false
 			switch addend := command.addend; {
 			case addend == 0 && isError(got, "REFUSED"):
 				p.refused++
+				if wasLoneRefusal = !afterLate; afterLate {
+					p.besideLate++
+				}
 			case addend > 0 && isLate(got) && p.replies.Load() < lateUntil:
 				p.late++
+				if wasLate = true; afterLoneRefusal {
+					p.besideLate++
+				}
 				continue // it is no progress
 			case fmt.Sprint(got) == fmt.Sprint(sum+addend):
 				sum += addend
