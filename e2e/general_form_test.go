@@ -6,13 +6,14 @@ import (
 	"testing"
 
 	"github.com/tallyhoe/verdict/client"
-	"github.com/tallyhoe/verdict/internal/lab/local"
 )
 
 // GETDEL and TYPE stand for every command in the general form. The large value does not fit in the room that its reply is first given.
 func TestACommandInTheGeneralFormWorksEverywhere(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, local.Config{Nodes: 3, Groups: 1})
+	cfg := withoutElections
+	cfg.Groups = 1
+	c := startCluster(t, cfg)
 	_, followers := roles(t, c, "{s}")
 	values := []string{"", "ann", strings.Repeat("x", 1<<20)}
 	for name, addr := range map[string]string{"node": followers[0].Addr, "proxy": startSidecar(t, c).addr} {
@@ -20,29 +21,29 @@ func TestACommandInTheGeneralFormWorksEverywhere(t *testing.T) {
 			for _, v := range values {
 				conn, key := dial(t, addr), "{s}"+name
 				set, getDel, typeOf := []any{"SET", key, v}, []any{"GETDEL", key}, []any{"TYPE", key}
-				conn.expect("OK", set...)
+				conn.expectInTime("OK", set...)
 				conn.expect("string", typeOf...)
-				conn.expect(v, getDel...)
-				conn.expect(nil, getDel...)
+				conn.expectInTime(v, getDel...)
+				conn.expectInTime(nil, getDel...)
 
 				pipeline := [][]any{set, typeOf, {"GET", key}, getDel, typeOf, getDel, {"MULTI"}, set, typeOf, getDel, getDel, {"EXEC"}, {"MULTI"}, typeOf, {"EXEC"}}
 				const queued = "QUEUED"
 				want := []any{"OK", "string", v, v, "none", nil, "OK", queued, queued, queued, queued, []any{"OK", "string", v, nil}, "OK", queued, []any{"none"}}
-				for i, got := range typedReplies(conn, pipeline) {
+				for i, got := range repliesInTime(conn, pipeline) {
 					if fmt.Sprint(got.Value) != fmt.Sprint(want[i]) {
 						t.Fatalf("command %d, %.20v: got %.50v, want %.50v", i, pipeline[i], got.Value, want[i])
 					}
 				}
 
 				id := newID()
-				conn.expect("OK", set...)
+				conn.expectInTime("OK", set...)
 				first := conn.commit(id, getDel...)
 				same(t, first.([]any)[5], v)
-				conn.expect("OK", "SET", key, "later")
+				conn.expectInTime("OK", "SET", key, "later")
 				conn.expect(first, "REQ", id, "GETDEL", key)
 				conn.expect(first, "CANCEL", key, id)
 				conn.expect([]any{first}, "FATE", key, "TERM", 1, id)
-				conn.expect("later", getDel...)
+				conn.expectInTime("later", getDel...)
 			}
 		})
 	}

@@ -148,6 +148,25 @@ func refusedAsLate(reply any, sent time.Time) bool {
 	return isLate(reply) && time.Since(sent) >= lease.Bound
 }
 
+// repliesInTime is typedReplies, but sends all the commands again if one is refused as late.
+func repliesInTime(c *conn, commands [][]any) (replies []typedReply) {
+	c.t.Helper()
+	eventually(c.t, "no plain write is late", func() bool {
+		sent := time.Now()
+		replies = typedReplies(c, commands)
+		return !slices.ContainsFunc(replies, func(r typedReply) bool { return refusedAsLate(r.Value, sent) })
+	})
+	return replies
+}
+
+// expectInTime is expect for a plain write, which is sent again if it is refused as late.
+func (c *conn) expectInTime(want any, args ...any) {
+	c.t.Helper()
+	if got := repliesInTime(c, [][]any{args})[0].Value; fmt.Sprint(got) != fmt.Sprint(want) {
+		c.t.Fatalf("%.20v: got %.99v, want %.99v", args, got, want)
+	}
+}
+
 func isLate(reply any) bool {
 	return reply == errorReply("NOTAPPLIED no-leader") || isError(reply, "NOTREADY")
 }
@@ -156,7 +175,7 @@ func TestProxySplitsReadsOverSlots(t *testing.T) {
 	t.Parallel()
 	c := dial(t, startSidecar(t, startCluster(t, local.Config{Nodes: 1})).addr)
 	large := strings.Repeat("x", 1<<20)
-	replies := typedReplies(c, [][]any{
+	replies := repliesInTime(c, [][]any{
 		{"SET", "a", 1}, {"SET", "b", 2}, {"MGET", "a", "none", "b", "a", "{a}x"}, {"EXISTS", "a", "b", "none", "a"},
 		{"SET", "a", large}, {"DEL", "b"}, {"MGET", "a", "b", "a", "a", "a", "a"},
 	})

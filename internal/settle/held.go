@@ -58,9 +58,10 @@ func (g *Group[T]) queueFull() bool {
 
 // offer dispatches r, or holds it if there is no room. A fenced write is never
 // held: it is only asked about, and giving it up would leave its fate unknown.
+// Nor is a probe, which is needed just when slow writes have all the credit.
 func (g *Group[T]) offer(now Time, r *Request[T]) {
 	g.recall(r)
-	if r.state == fenced || g.mayGo(now, r) {
+	if r.state == fenced || r.Probe || g.mayGo(now, r) {
 		g.dispatch(now, r)
 		return
 	}

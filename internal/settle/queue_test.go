@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/flow"
 )
 
 // fillQueue makes the queue to n1 full, for as long as the result is true.
@@ -63,4 +64,17 @@ func TestAFullQueueHoldsBackAResendButNoQuestion(t *testing.T) {
 	*full = false
 	s.wait(s.tickEvery())
 	s.expect("n1 REQ a FAILFAST TERM 5")
+}
+
+func TestAProbeWaitsForNeitherCreditNorAFullQueue(t *testing.T) {
+	s := newStory(t)
+	s.Granted(flow.Initial())
+	large, probe := settled, read
+	large.Cost, probe.Probe = 8*largeCost, true
+	s.submit('a', large)
+	s.submit('r', read)
+	s.submit('p', probe)
+	s.fillQueue()
+	s.submit('q', probe)
+	s.expect("n1 REQ a FAILFAST TERM 3", "n1 GET p", "n1 GET q")
 }

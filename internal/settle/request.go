@@ -23,6 +23,7 @@ type Request[T any] struct {
 	OwnID    bool       // Write: the client made the ID, and may take another if a node cancels it
 	Once     bool       // Write: finish at the first verdict, even not-applied
 	Spread   bool       // Read: at any replica, even if the group is not hot
+	Probe    bool       // Read: it is to show whether the group serves, so it waits for no credit
 	ID       outcome.ID // Write, Cancel, Fate
 	Term     uint64     // Fate: zero if no term bounds the attempts. Write, with Fresh and Once: its only attempt's fence, or zero
 	Lease    Lease      // Write: nil if it may take effect at any time

@@ -48,7 +48,7 @@ func (g *Group[T]) dispatch(now Time, r *Request[T]) {
 	} else {
 		p = g.route.best()
 	}
-	if r.state == loose && g.awaitsLeader(now, p) || r.state != fenced && g.queueFull() {
+	if r.state == loose && g.awaitsLeader(now, p) || r.state != fenced && !r.Probe && g.queueFull() {
 		g.hold(r)
 		return
 	}

@@ -108,5 +108,6 @@ func (c *Client) readAny(g *group, caller Caller) {
 	c.Submit(cluster.Slot([]byte(g.key)), c.Now(), nil, func(r *Request) {
 		body := resp.AppendBulk(resp.AppendBulk(r.Data.Body[:0], "EXISTS"), g.key)
 		r.Kind, r.Data = settle.Read, Job{Body: body, Words: 2, Items: 1, Caller: caller}
+		_, r.Probe = caller.(probeCaller)
 	})
 }
