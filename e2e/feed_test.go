@@ -68,12 +68,12 @@ func TestListingAndChangesAtANodeAndAProxy(t *testing.T) {
 		expect(got)
 
 		large := strings.Repeat("x", 1<<20)
-		other.served("SET", tag+"c", large, "PX", 700)
+		other.expectInTime("OK", "SET", tag+"c", large, "PX", 700)
 		cursor, got = c.changesAfter(tag, cursor, "BLOCK", 0, "COUNT", 1)
 		expect(got, "set c "+large)
 		_, got = c.changesAfter(tag, cursor, "BLOCK", 0)
 		expect(got, "expired c <nil>")
-		c.served("SET", tag+"c", large)
+		c.expectInTime("OK", "SET", tag+"c", large)
 		same(t, len(c.served("SCANV", 0, "MATCH", tag+"c", "COUNT", 1).([]any)), "3")
 
 		for code, args := range map[string][]any{

@@ -17,11 +17,12 @@ Beside it, ace6f637, which has no such wait, failed in 7 of 40, and in every run
 
 **Tests.** TestASlowDiskEndsNoLeaseBehindALargeWriteAtAProxy and TestAProbeWaitsForNeitherCreditNorAFullQueue.
 
-## Two tests also took a quiet machine for granted
+## Three tests also took a quiet machine for granted
 
 On starved cores a process can stand still for a lease, a megabyte can take as long to [reach the node](K52-a-slow-way-from-the-proxy.md), and a read can miss its 350 ms. Those refusals are documented, and remain.
 
 - TestACommandInTheGeneralFormWorksEverywhere is about replies, and now runs with an election timeout of 2 s and no suspicion, as in [F8](F8-tests-that-failed-on-a-starved-machine.md).
 - It and TestProxySplitsReadsOverSlots send their commands again if a plain write is refused as late after at least 400 ms, as TestProxyRepliesAsANodeDoes did already.
+- TestListingAndChangesAtANodeAndAProxy ignored the replies to its large writes, and so could wait for a change that was refused. It now checks them, and sends them again in the same way.
 
 Their commands and the replies that they expect are the same.
