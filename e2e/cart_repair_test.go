@@ -197,9 +197,11 @@ func expectTorn(c *conn, carts ...tornCart) {
 	for _, cart := range carts {
 		again = append(again, cart.opening())
 	}
-	for name, result := range endCarts(c, again) {
-		if !isError(result, "TORN") && result != "pending" {
-			c.t.Errorf("the torn cart %s is called %v", name, result)
+	for _, mayBeOpen := range []bool{true, false} { // the first call closes the record
+		for name, result := range endCarts(c, again) {
+			if !isError(result, "TORN") && !(mayBeOpen && result == "pending") {
+				c.t.Errorf("the torn cart %s is called %v", name, result)
+			}
 		}
 	}
 }

@@ -14,3 +14,19 @@ The same closed loop as there, on 32 quiet cores, with d0d74786 and 4725fcc1 in 
 | Its write p99, ms | 23.0, 23.2, 22.3 | 21.6, 23.2, 23.8 |
 
 The differences are within the noise.
+
+## Surges
+
+`compare/overload.sh` at three times capacity, with small values: a killed or a frozen leader, with 4 or 200 clients, nine runs of each. Every history went through all of its checks.
+
+| Of 36 histories | d0d74786 | a40013ef |
+|---|--:|--:|
+| Passed | 24 | 33 |
+| Had late verdicts among the sampled writes | 10 | 3 |
+| Had any other violation | 0 | 0 |
+| Were left undecided by Porcupine | 2 | 0 |
+
+The host was busy during d0d74786's first twelve runs, which had both undecided histories.
+
+So the promise is kept more often, and still not always. The generator, which times every write, also saw late verdicts in at least four of the new build's runs whose sampled histories passed. The last came at 804 ms.
+Only 14 of its runs met all of the script's targets, against 10 for d0d74786.

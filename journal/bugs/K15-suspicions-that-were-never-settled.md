@@ -15,4 +15,4 @@ Later, 69 committed holds were absent in a tester's run whose disk had filled. I
 
 **Cause.** Unknown. None of these is known to be a wrong answer, and none is ruled out.
 
-**What would settle it.** Run those cases again, keep the records (`compare/overload.sh` with `--keep`), and judge each to its end. That was not done.
+**What would settle it.** Run those cases again, keep the records (`compare/overload.sh` with `--keep`), and judge each to its end. For the surges, [journal 209](../209-what-the-later-fixes-cost.md) has 36 histories of a later build, all decided and none with a wrong answer. TestChaos passed ten runs of ten on four cores. The other cases were not run again.

@@ -356,6 +356,7 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [doors-2. A renewed node with a slow clock refused older certificates](doors-2-a-renewed-node-refused-older-certificates.md)
 - [doors-3. A distant fleet never got into a small node](doors-3-a-distant-fleet-never-got-in.md)
 - [doors-4. `changes` and `user` hung under flock(1)](doors-4-tools-hung-under-flock.md)
+- [encore-1. A handover refuses short scripts in a long pipeline](encore-1-a-handover-refuses-short-scripts.md) **open**
 - [F20. A test waited for a node that was no longer the controller](F20-a-test-waited-for-a-former-controller.md)
 - [F21. The load generator resent a cancelled ID for ever](F21-the-generator-resent-a-cancelled-id.md)
 - [F22. A test forbade a rightful cancellation](F22-a-test-forbade-a-rightful-cancellation.md)
@@ -367,6 +368,7 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [fences-4. A replica with another history was elected, and stopped the others](fences-4-a-restart-forgets-a-stop.md)
 - [fences-5. A restart overwrites a replica that had stopped](fences-5-a-restart-overwrote-a-stopped-replica.md)
 - [fences-6. A lossy recovery left a group on one voter](fences-6-a-recovery-left-one-voter.md)
+- [fetch-1. A replica's own snapshot takes the room of the one that it fetches](fetch-1-two-drafts-shared-one-room.md) **open**
 - [gateway-1. `List` of a `Tag` left out keys whose tag is not at their start](gateway-1-a-tags-listing-left-out-keys.md)
 - [gateway-2. A planned stop cut a pipeline, and go-redis ran it twice](gateway-2-a-stop-within-a-pipeline.md)
 - [gateway-3. A script's own error passed for a node's verdict](gateway-3-a-scripts-error-passed-for-a-verdict.md)
@@ -477,6 +479,8 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [room-1. A write that deleted a key and set it again passed for a release](room-1-a-release-that-freed-nothing.md)
 - [room-2. In a shortage, a gateway with a slow clock could release nothing](room-2-a-slow-clock-could-release-nothing.md)
 - [room-5. A plain release by script was refused while brief outcomes were at their hard limit](room-5-a-plain-release-by-script.md)
+- [rounds-1. The proxy refused short scripts after a failover](rounds-1-short-scripts-were-refused-after-a-failover.md)
+- [rounds-2. A test forbade refused reads between late writes](rounds-2-a-test-forbade-refused-reads-between-late-writes.md)
 - [runbook-1. An interrupted restore or recovery skipped the repair of carts](runbook-1-an-interrupted-restore-skipped-the-repair.md)
 - [runbook-2. A restore forgot the term and index of group 0](runbook-2-a-restore-forgot-group-0s-position.md)
 - [runbook-3. An export printed a seat's sale, and then its older hold and deletion](runbook-3-an-export-went-back-in-time.md)
@@ -493,6 +497,7 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [state-2. A quiet group's outcomes took ten times what was counted](state-2-a-quiet-groups-outcomes-were-undercounted.md)
 - [state-3. A write that lost leaked the names of its keys](state-3-a-lost-write-leaked-its-keys.md)
 - [state-4. A release that returned its hold was refused](state-4-a-release-that-returned-its-hold.md)
+- [steady-1. The proxy took a slow large write for an outage](steady-1-a-probe-waited-for-credit.md)
 - [stopped-1. A stopped replica pinned its node's log](stopped-1-a-stopped-replica-pins-the-log.md) **open**
 - [tools-1. The systemd units killed every busy node and proxy](tools-1-the-units-killed-busy-nodes.md)
 - [tools-2. Losing a zone during `config set replicas 5` stopped groups](tools-2-four-voters-in-three-zones.md)
