@@ -14,7 +14,7 @@ import (
 // large write waits at its origin while the lanes that it needs have a queue, and small ones pass it.
 // See journal/bugs/N6-a-leader-deposed-for-its-backlog.md.
 
-// seniority is how long a write must wait, for each unit by which the queue may be longer. So the oldest goes first, in any group.
+// seniority is how long a write must wait, for each unit by which the queue may be longer. That favours the oldest, in any group.
 const seniority = 128
 
 func large(req *request.Request) bool { return len(req.Write) >= fate.LargeForward }
@@ -43,7 +43,8 @@ func (ws *writes) waitsForLanes(req *request.Request) bool {
 		}
 		return v.Members.Count(ready) < v.Members.Majority() || v.Members.Count(swamped) > 0
 	}
-	return w.Queues(firstHop(v.route()), limit)
+	hop := firstHop(v.route())
+	return w.WaitsItsTurn(hop, req.Came, w.Queues(hop, limit))
 }
 
 // WaitsForLanes reports whether Flush should soon be called again, since a lane gives no notice when it has room.

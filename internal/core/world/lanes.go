@@ -45,6 +45,26 @@ func (w *World) Queues(node cluster.NodeID, limit time.Duration) bool {
 		w.Backlog(message.Direct(node), message.Data).Waiting > leastQueue+w.Health.Carries(node, limit)
 }
 
+// A waiter is the oldest write that waits for a lane.
+type waiter struct{ came, asked time.Duration }
+
+// WaitsItsTurn reports whether a write that came then must wait for the lane to node: because that is full, or
+// because a much older one is asking for it too. Room comes in lumps, which the same groups would always get first.
+func (w *World) WaitsItsTurn(node cluster.NodeID, came time.Duration, full bool) bool {
+	first, ok := w.firstInLine[node]
+	switch {
+	case ok && first.came < came && w.Since(first.asked) <= 2*w.Tick():
+		return full || came-first.came > 2*w.ElectionTimeout
+	case !full:
+		delete(w.firstInLine, node)
+	case w.firstInLine == nil:
+		w.firstInLine = map[cluster.NodeID]waiter{node: {came, w.Now.Running}}
+	default:
+		w.firstInLine[node] = waiter{came, w.Now.Running}
+	}
+	return full
+}
+
 // MayBypass reports whether a message would leave much sooner in the bulk lane than in the data lane.
 // That is for the few that verdicts wait for after an election. Other groups may have seconds of writes ahead of them.
 func (w *World) MayBypass(route message.Route) bool {
