@@ -51,6 +51,8 @@ func TestClientsThatHangUpDuringAnOutageDoNotExhaustMemory(t *testing.T) {
 	const hangUps, size, fit = 700, 1 << 20, 512
 	o := operate(t, local.Config{Nodes: 5})
 	up, late := o.Nodes()[:3], o.Nodes()[3:]
+	_, before, err := o.Leader(bounded(t), o.GroupOf("plan"))
+	must(t, err)
 	o.cutPower(up...)
 	time.Sleep(time.Second) // the three find each other, and so are not cut off
 	defer killAbove(o.Cluster, 4<<30)()
@@ -78,9 +80,22 @@ func TestClientsThatHangUpDuringAnOutageDoNotExhaustMemory(t *testing.T) {
 	for _, n := range late {
 		must(t, n.Start())
 	}
-	// This write is at the end of a backlog of 500 MiB, so it may be cancelled. One that follows it may not.
-	if reply := watcher.do("REQ", newID(), "SET", "plan", "small"); verdictOf(reply) != "committed" {
+	// This write is at the end of a backlog of 500 MiB, so it may be cancelled. One that
+	// follows it may not, unless a handover has made the rest a backlog again.
+	for cancelled := uint64(1); ; cancelled++ {
+		reply := watcher.do("REQ", newID(), "SET", "plan", "small")
+		if verdictOf(reply) == "committed" {
+			return
+		}
 		same(t, fmt.Sprint(reply), "[not-applied cancelled 0]")
+		if cancelled == 1 {
+			continue // at once, while the backlog lasts
+		}
+		_, term, err := o.Leader(bounded(t), o.GroupOf("plan"))
+		must(t, err)
+		t.Logf("%d writes in turn were cancelled, in %d terms", cancelled, term-before)
+		if cancelled > term-before {
+			t.FailNow()
+		}
 	}
-	watcher.commit(newID(), "SET", "plan", "small")
 }

@@ -363,6 +363,7 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [F23. A seed depended on the cache of scripts](F23-a-seed-depended-on-a-cache.md)
 - [F24. A new leader that froze was spared for two election timeouts](F24-a-frozen-new-leader-was-spared.md)
 - [F25. Large writes of other groups kept one out of the lane](F25-large-writes-starved-a-group.md)
+- [F26. A test forgot that a second election makes a second backlog](F26-a-test-forgot-a-second-election.md)
 - [fences-1. Under a leader with a fast clock, a restart was deaf for a second](fences-1-a-restart-was-deaf-for-a-second.md)
 - [fences-2. One fast clock ended a proof if the voter that agreed was a second late](fences-2-a-late-voter-could-not-save-a-proof.md)
 - [fences-3. A node with a slow clock ended another voter's proof](fences-3-a-slow-clock-ended-anothers-proof.md)
