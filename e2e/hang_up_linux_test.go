@@ -82,19 +82,19 @@ func TestClientsThatHangUpDuringAnOutageDoNotExhaustMemory(t *testing.T) {
 	}
 	// This write is at the end of a backlog of 500 MiB, so it may be cancelled. One that
 	// follows it may not, unless a handover has made the rest a backlog again.
-	for cancelled := uint64(1); ; cancelled++ {
+	commits := func() bool {
 		reply := watcher.do("REQ", newID(), "SET", "plan", "small")
-		if verdictOf(reply) == "committed" {
-			return
+		if verdictOf(reply) != "committed" {
+			same(t, fmt.Sprint(reply), "[not-applied cancelled 0]")
 		}
-		same(t, fmt.Sprint(reply), "[not-applied cancelled 0]")
-		if cancelled == 1 {
-			continue // at once, while the backlog lasts
-		}
+		return verdictOf(reply) == "committed"
+	}
+	commits()
+	for cancelled := uint64(1); !commits(); cancelled++ {
 		_, term, err := o.Leader(bounded(t), o.GroupOf("plan"))
 		must(t, err)
-		t.Logf("%d writes in turn were cancelled, in %d terms", cancelled, term-before)
-		if cancelled > term-before {
+		t.Logf("%d later writes were cancelled, in %d terms", cancelled, term-before)
+		if cancelled >= term-before {
 			t.FailNow()
 		}
 	}

@@ -4,6 +4,6 @@
 
 **Cause.** The fix of [history-6](history-6-a-burst-on-narrow-links.md) only favoured older writes, by a slightly longer queue. Room comes in lumps that are larger than that, and the groups that asked first took it.
 
-**Fix.** Each lane remembers its oldest waiting write, and one that is over two election timeouts younger cannot pass it. A leader's own large writes need several lanes, and are still only favoured by age.
+**Fix.** Each shard remembers its oldest waiting write for each lane, and none of its writes that is over two election timeouts younger can pass that. Those of other shards still can. A leader's own large writes need several lanes, and are still only favoured by age.
 
 **Test.** The same one, unchanged.
