@@ -167,19 +167,26 @@ func (c *compiler) identifier(e *ast.IdentExpr) expression {
 
 // A target is the left side of an assignment. Only one in a table has an object and a key.
 type target struct {
-	object, key expression
+	object, key operand
+	local       *variable // that it is, or nil
 	set         func(f *frame, object, key, value any)
+}
+
+// store takes the object and the key as they were read before the value.
+func (to *target) store(f *frame, object, key, value any) {
+	to.set(f, to.object.now(f, object), to.key.now(f, key), value)
 }
 
 func (c *compiler) target(e ast.Expr) target {
 	if e, ok := e.(*ast.AttrGetExpr); ok {
-		return target{c.expression(e.Object), c.expression(e.Key), (*frame).setIndex}
+		return target{object: c.operand(e.Object), key: c.operand(e.Key), set: (*frame).setIndex}
 	}
 	c.nodes++
 	name := e.(*ast.IdentExpr).Value
-	to := target{object: constant(nil), key: constant(nil)}
+	to := target{object: operand{read: constant(nil)}, key: operand{read: constant(nil)}}
 	switch v, upvalue := c.resolve(e, name); {
 	case v != nil:
+		to.local = v
 		to.set = func(f *frame, _, _, value any) {
 			if v.captured {
 				f.slots[v.slot].(*cell).value = value

@@ -83,26 +83,39 @@ func (c *compiler) number(e *ast.NumberExpr) expression {
 	return constant(n)
 }
 
-// operands are those of an operator that Lua gives a local variable itself, and not a copy.
-type operands struct {
-	a, b  expression
-	local *variable // that a is, or nil
+// An operand is an expression whose value is used only after others have run. If it is a
+// local variable, Lua uses the variable itself, and not a copy.
+type operand struct {
+	read  expression
+	local *variable // or nil
 }
 
-func (c *compiler) operands(a, b ast.Expr) *operands {
-	o := &operands{a: c.expression(a), b: c.expression(b)}
-	if name, ok := a.(*ast.IdentExpr); ok {
-		o.local, _ = c.resolve(a, name.Value)
+func (c *compiler) operand(e ast.Expr) operand {
+	o := operand{read: c.expression(e)}
+	if name, ok := e.(*ast.IdentExpr); ok {
+		o.local, _ = c.resolve(e, name.Value)
 	}
 	return o
 }
 
-func (o *operands) of(f *frame) (a, b any) {
-	a, b = o.a(f), o.b(f)
-	if o.local != nil && o.local.captured && !f.unrevised { // a call in b may have set it
-		a = o.a(f)
+// now returns the value to use, given the one that was read. A call may have set the variable since.
+func (o operand) now(f *frame, read any) any {
+	if o.local != nil && o.local.captured && !f.unrevised {
+		return o.read(f)
 	}
-	return a, b
+	return read
+}
+
+type operands struct {
+	a operand
+	b expression
+}
+
+func (c *compiler) operands(a, b ast.Expr) *operands { return &operands{c.operand(a), c.expression(b)} }
+
+func (o *operands) of(f *frame) (a, b any) {
+	a, b = o.a.read(f), o.b(f)
+	return o.a.now(f, a), b
 }
 
 func comparison(operator string, both *operands) expression {
@@ -184,7 +197,10 @@ func (c *compiler) call(e *ast.FuncCallExpr) list {
 }
 
 func (c *compiler) constructor(e *ast.TableExpr) expression {
-	type field struct{ key, value expression } // one without a key is the next of the array
+	type field struct {
+		pair  *operands  // a key and its value
+		value expression // or else the next of the array
+	}
 	var (
 		fields []field
 		rest   = list(func(*frame) []any { return nil })
@@ -193,7 +209,7 @@ func (c *compiler) constructor(e *ast.TableExpr) expression {
 	for i, given := range e.Fields {
 		switch {
 		case given.Key != nil:
-			fields = append(fields, field{c.expression(given.Key), c.expression(given.Value)})
+			fields = append(fields, field{pair: c.operands(given.Key, given.Value)})
 		case i == len(e.Fields)-1 && givesSeveral(given.Value):
 			ascend := c.descend(e)
 			rest = c.several(given.Value)
@@ -208,10 +224,11 @@ func (c *compiler) constructor(e *ast.TableExpr) expression {
 		tb := f.newTable(listed)
 		var keyed []entry
 		for _, field := range fields {
-			if field.key == nil {
+			if field.pair == nil {
 				tb.array = append(tb.array, field.value(f))
 			} else {
-				keyed = append(keyed, entry{field.key(f), field.value(f)})
+				key, value := field.pair.of(f)
+				keyed = append(keyed, entry{key, value})
 			}
 		}
 		more := rest(f)

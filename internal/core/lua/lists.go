@@ -38,6 +38,9 @@ func insert(a arguments) []any {
 		a.rawSet(tb, float64(n+1), a.at(1))
 	case 3:
 		at := a.integer(1)
+		if at < 1 && !a.unrevised { // Lua would move every key from there up
+			a.fail("bad argument #2 to 'insert' (position out of bounds)")
+		}
 		if at >= 1 && at <= n {
 			a.scan((n - at) * 2 * valueSize)
 			a.rawSet(tb, float64(n+1), tb.array[n-1])

@@ -8,6 +8,7 @@ import (
 // Each script has what d0d74786 replied, and then Redis 7.0's reply or a refusal.
 func TestScriptsGiveRedissAnswerOrAnError(t *testing.T) {
 	const refused = "-ERR"
+	const counter = `local t, i = {}, 0 local function f() i = i + 1 return 10 * i end `
 	for source, want := range map[string][2]string{
 		`return {4^1.5, 100^1.5, 8^(1/3), math.pow(4, 1.5)}`:                           {"[7 999 1 7]", "[8 1000 2 8]"},
 		`return tostring(2^-1074) .. (-1)^(1/0) .. (-2)^3`:                             {"'0nan-8'", "'4.9406564584125e-3241-8'"},
@@ -30,6 +31,14 @@ func TestScriptsGiveRedissAnswerOrAnError(t *testing.T) {
 		`return getmetatable(setmetatable({}, {__metatable = 5}))`:                 {"[]", "5"},
 		`return {redis.REDIS_VERSION, math.ldexp and math.ldexp(math.frexp(16))}`:  {"[]", "['7.2.0' 16]"},
 		`return {table.foreach({a = 2}, rawequal), table.foreachi({7}, math.max)}`: {refused, "[nil 7]"},
+
+		counter + `t[i] = f() t[i] = f() return t`:                         {"[20]", "[10 20]"},
+		counter + `return {[i] = f()}`:                                     {"[]", "[10]"},
+		counter + `t[i], t.x = f(), 0 return t`:                            {"[]", "[10]"},
+		counter + `t[i], i = f(), 2 return t[0]`:                           {"10", "10"},
+		`local t = {} t[1] = (function() t = {2} return 6 end)() return t`: {"[2]", "[6]"},
+		`local n = 0 for p = 0.3, 0.3 do n = n + 1 end return n`:           {"1", "0"},
+		`local t = {1, 2} table.insert(t, 0, 9) return t[2]`:               {"2", refused},
 	} {
 		for i, unrevised := range []bool{true, false} {
 			got, _ := runAs(source, unrevised)

@@ -128,7 +128,7 @@ func (c *compiler) local(s *ast.LocalAssignStmt) statement {
 
 func assign(to target, value expression) statement {
 	return func(f *frame) flow {
-		to.set(f, to.object(f), to.key(f), value(f))
+		to.store(f, to.object.read(f), to.key.read(f), value(f))
 		return goesOn
 	}
 }
@@ -141,15 +141,25 @@ func (c *compiler) assignment(s *ast.AssignStmt) statement {
 	for i, e := range s.Lhs {
 		targets[i] = c.target(e)
 	}
+	// The last target is set first. So Lua does copy a variable that a later target is, as in "t[i], i = x, i + 1".
+	later := map[*variable]bool{}
+	for i := len(targets) - 1; i >= 0; i-- {
+		for _, o := range []*operand{&targets[i].object, &targets[i].key} {
+			if later[o.local] {
+				o.local = nil
+			}
+		}
+		later[targets[i].local] = true
+	}
 	list := c.list(s.Rhs)
 	return func(f *frame) flow {
 		places := make([][2]any, len(targets))
 		for i, to := range targets {
-			places[i] = [2]any{to.object(f), to.key(f)}
+			places[i] = [2]any{to.object.read(f), to.key.read(f)}
 		}
 		values := list(f)
 		for i := len(targets) - 1; i >= 0; i-- {
-			targets[i].set(f, places[i][0], places[i][1], nth(values, i))
+			targets[i].store(f, places[i][0], places[i][1], nth(values, i))
 		}
 		return goesOn
 	}
@@ -204,6 +214,9 @@ func (c *compiler) numericFor(s *ast.NumberForStmt) statement {
 				f.fail("'for' initial value, limit and step must be numbers")
 			}
 			numbers[i] = n
+		}
+		if !f.unrevised { // Lua takes a step back and then one forward, which can round
+			numbers[0] = numbers[0] - numbers[2] + numbers[2]
 		}
 		for i, limit, by := numbers[0], numbers[1], numbers[2]; by > 0 && i <= limit || by <= 0 && i >= limit; i += by {
 			f.step(2)
