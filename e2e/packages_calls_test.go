@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"net"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -216,4 +218,41 @@ console.log(...(await Promise.all(calls)).map((outcome) => outcome.won));
 await v.hold(seat, "bob", 600000, { id: args[1] }).catch((e) => e instanceof verdict.Refused && console.log("refused"));
 v.close();
 `, "true true true true\nrefused\n", args...)
+}
+
+func TestAWriteOfThePackagesEndsThoughEachOfItsIDsIsCancelled(t *testing.T) {
+	t.Parallel()
+	var attempts atomic.Int32
+	expectOfPackages(t, `
+print(verdict.Verdict(args[0], timeout=2).write("DEL", "seat").reason)
+`, `
+const v = new verdict.Verdict(args[0], { timeoutMs: 2000 });
+console.log((await v.write(["DEL", "seat"]).finally(() => v.close())).reason);
+`, "cancelled\n", fakeProxy(t, func([]any) string {
+		time.Sleep(100 * time.Millisecond)
+		if attempts.Add(1) > 2*21 {
+			return "-ERR tried for too long\r\n"
+		}
+		return "*3\r\n+not-applied\r\n+cancelled\r\n:0\r\n"
+	}))
+}
+
+// That needs an ID that nobody else has, and an answer to every attempt.
+func TestThePackagesSayNotAppliedIfNoAttemptWasExecuted(t *testing.T) {
+	t.Parallel()
+	var seen sync.Map
+	expectOfPackages(t, `
+v = verdict.Verdict(args[0], timeout=2)
+print(*(isinstance(v.write("DEL", key, id=id), verdict.NotApplied) + 0 for key, id in [("seat", None), ("seat", verdict.new_id()), ("lost", None)]))
+`, `
+const v = new verdict.Verdict(args[0], { timeoutMs: 2000 });
+const outcomes = await Promise.all([["seat"], ["seat", verdict.newId()], ["lost"]].map(([key, id]) => v.write(["DEL", key], { id })));
+console.log(outcomes.map((o) => Number(o.status === "not-applied")).join(" "));
+v.close();
+`, "1 0 0\n", fakeProxy(t, func(words []any) string {
+		if _, again := seen.LoadOrStore(words[1], true); words[3] == "lost" && !again {
+			return "*2\r\n+unknown\r\n+cut-off\r\n"
+		}
+		return "-NOTREADY no-leader: this command was not executed\r\n"
+	}))
 }

@@ -1,7 +1,7 @@
 // Seats, pools, carts and the feed of a Verdict cluster, through `verdict proxy`. See docs/gateways.md.
 import { randomUUID } from "node:crypto";
 import { readFileSync } from "node:fs";
-import { Connections, Refused, Trimmed, Unavailable, slotOfKey } from "./connection.mjs";
+import { Connections, Refused, Trimmed, Unavailable, Unexecuted, slotOfKey } from "./connection.mjs";
 import { decode } from "./text.mjs";
 
 export { Refused, Trimmed, Unavailable };
@@ -61,11 +61,12 @@ export class Verdict {
    * @param {(string | number)[]} command @param {WriteOptions} options @returns {Promise<Outcome>}
    */
   async write(command, { id } = {}) {
+    const deadline = this.#proxy.deadline();
     for (;;) {
       const used = id || newId();
-      const outcome = await this.#settle(used, "REQ", used, ...command);
-      // A node cancels a long backlog after an election. An ID that nobody has stored can be replaced.
-      if (id || outcome.status !== "not-applied" || outcome.reason !== "cancelled") return outcome;
+      const outcome = await this.#settle(used, "REQ", [used, ...command], deadline, !id);
+      // A write that waits too long is cancelled. An ID that nobody has stored can be replaced.
+      if (id || outcome.status !== "not-applied" || outcome.reason !== "cancelled" || performance.now() >= deadline) return outcome;
     }
   }
 
@@ -74,19 +75,23 @@ export class Verdict {
    * @param {string} key @param {string} id
    */
   cancel(key, id) {
-    return this.#settle(id, "CANCEL", key, id);
+    return this.#settle(id, "CANCEL", [key, id]);
   }
 
-  /** @param {string} id @param {string} name @param {(string | number)[]} args @returns {Promise<Outcome>} */
-  async #settle(id, name, ...args) {
+  /**
+   * An ID is fresh if nobody else can have sent it.
+   * @param {string} id @param {string} name @param {(string | number)[]} args @returns {Promise<Outcome>}
+   */
+  async #settle(id, name, args, deadline = this.#proxy.deadline(), fresh = false) {
     try {
-      const verdict = await this.#proxy.ask(name, ...args);
+      const verdict = await this.#proxy.askUntil(deadline, name, args);
       if (verdict[0] === "not-applied") return { status: "not-applied", id, won: false, reason: verdict[1] };
       const [, group, term, index, offset, reply, told] = verdict;
       const [result, error] = reply instanceof Error ? [null, reply.message] : [reply, null];
       const held = error === null && (told === undefined ? won(args.slice(1), result) : told === 1);
       return { status: "committed", id, won: held, result, error, position: { group, term, index, offset } };
     } catch (e) {
+      if (fresh && e instanceof Unexecuted) return { status: "not-applied", id, won: false, reason: "not-ready" };
       if (e instanceof Unavailable) return { status: "unknown", id, won: null, reason: e.message };
       throw e;
     }

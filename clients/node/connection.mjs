@@ -13,6 +13,9 @@ export class Trimmed extends Refused {}
 /** A read got no answer in time. */
 export class Unavailable extends Error {}
 
+/** Every attempt of a write was answered, and none was executed. */
+export class Unexecuted extends Unavailable {}
+
 // Replies come in order, so a command whose group waits holds up all behind it. A connection therefore serves one
 // group, within one of 64 ranges of slots. One for each command would not survive a burst (journal 141).
 const SLOTS = 16384, RANGES = 64;
@@ -42,16 +45,25 @@ export class Connections {
     this.#connections.forEach((connection) => connection.disconnect());
   }
 
+  /** Returns until when a call that begins now is tried. */
+  deadline() {
+    return performance.now() + this.#timeoutMs;
+  }
+
+  /** @param {string} name @param {(string | number)[]} args @returns {Promise<any>} */
+  ask(name, ...args) {
+    return this.askUntil(this.deadline(), name, args);
+  }
+
   /**
    * Sends a command that is safe to repeat, until it is answered or the time is up.
-   * @param {string} name @param {(string | number)[]} args @returns {Promise<any>}
+   * @param {number} deadline @param {string} name @param {(string | number)[]} args @returns {Promise<any>}
    */
-  async ask(name, ...args) {
-    const deadline = performance.now() + this.#timeoutMs;
+  async askUntil(deadline, name, args) {
     const writes = name === "REQ" || name === "CANCEL", passing = writes ? /^(NOTREADY|REFUSED)/ : /^(NOTREADY|REFUSED|OOM)/;
     const words = args.map(encode).filter((word) => word !== null && word !== undefined);
     if (words.length < args.length) throw new Refused("an argument is missing, or has half of a surrogate pair");
-    for (let first = true; ; first = false) {
+    for (let first = true, unexecuted = writes; ; first = false) {
       if (this.#closed) throw new (first ? Refused : Unavailable)("the client is closed");
       let problem;
       try {
@@ -69,7 +81,8 @@ export class Connections {
           throw new (certain ? Refused : Unavailable)(problem);
         }
       }
-      if (performance.now() >= deadline) throw new Unavailable(problem);
+      unexecuted &&= problem.startsWith("NOTREADY");
+      if (performance.now() >= deadline) throw new (unexecuted ? Unexecuted : Unavailable)(problem);
       await sleep(Math.random() * 100);
     }
   }

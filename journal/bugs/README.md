@@ -356,6 +356,8 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [doors-2. A renewed node with a slow clock refused older certificates](doors-2-a-renewed-node-refused-older-certificates.md)
 - [doors-3. A distant fleet never got into a small node](doors-3-a-distant-fleet-never-got-in.md)
 - [doors-4. `changes` and `user` hung under flock(1)](doors-4-tools-hung-under-flock.md)
+- [edge-2. The packages retried a cancelled write without end](edge-2-the-packages-retried-without-end.md)
+- [edge-4. The packages said `unknown` of writes that the proxy had never sent](edge-4-unknown-for-writes-that-were-never-sent.md)
 - [encore-1. A handover refuses short scripts in a long pipeline](encore-1-a-handover-refuses-short-scripts.md) **open**
 - [F20. A test waited for a node that was no longer the controller](F20-a-test-waited-for-a-former-controller.md)
 - [F21. The load generator resent a cancelled ID for ever](F21-the-generator-resent-a-cancelled-id.md)
@@ -445,6 +447,7 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [K50. One client's fast clock made others get `no-room` after a shortage](K50-a-fast-clock-prolonged-a-shortage.md)
 - [K51. A crowd of the feed's readers makes holds fail](K51-a-crowd-of-readers-makes-holds-fail.md) **open**
 - [K52. A plain write that takes over 400 ms from the proxy to its node is always refused](K52-a-slow-way-from-the-proxy.md) **open**
+- [kernel-2. `t[i] = f()` used another index than in Redis](kernel-2-a-store-used-an-earlier-index.md)
 - [last-1. A `DEL` behind a block could still run 100 ms after its client had gone](last-1-a-del-just-after-a-hang-up.md)
 - [Eight suspicions about the core and its storage](leads-of-consensus-core-and-storage.md)
 - [ledger-1. With TLS, a connection's first commands were refused](ledger-1-first-commands-over-tls-were-refused.md)

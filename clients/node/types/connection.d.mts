@@ -9,14 +9,21 @@ export class Trimmed extends Refused {
 /** A read got no answer in time. */
 export class Unavailable extends Error {
 }
+/** Every attempt of a write was answered, and none was executed. */
+export class Unexecuted extends Unavailable {
+}
 export class Connections {
     /** @param {string} url @param {number} timeoutMs @param {object} options */
     constructor(url: string, timeoutMs: number, options: object);
     close(): void;
+    /** Returns until when a call that begins now is tried. */
+    deadline(): number;
+    /** @param {string} name @param {(string | number)[]} args @returns {Promise<any>} */
+    ask(name: string, ...args: (string | number)[]): Promise<any>;
     /**
      * Sends a command that is safe to repeat, until it is answered or the time is up.
-     * @param {string} name @param {(string | number)[]} args @returns {Promise<any>}
+     * @param {number} deadline @param {string} name @param {(string | number)[]} args @returns {Promise<any>}
      */
-    ask(name: string, ...args: (string | number)[]): Promise<any>;
+    askUntil(deadline: number, name: string, args: (string | number)[]): Promise<any>;
     #private;
 }

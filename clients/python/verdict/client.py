@@ -1,6 +1,7 @@
 """The client's calls."""
 
 import re
+import time
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
 from importlib.resources import files
@@ -41,11 +42,12 @@ class Verdict:
 
     def write(self, *command: Word, id: str | None = None) -> Outcome:
         """Makes any write, which takes effect at most once for its ID."""
+        deadline = self._proxy.deadline()
         while True:
             used = id or new_id()
-            outcome = self._proxy.settle(used, "REQ", used, *command)
-            # A node cancels a long backlog after an election. An ID that nobody has stored can be replaced.
-            if id or not (isinstance(outcome, NotApplied) and outcome.reason == "cancelled"):
+            outcome = self._proxy.settle(used, "REQ", used, *command, deadline=deadline, fresh=not id)
+            # A write that waits too long is cancelled. An ID that nobody has stored can be replaced.
+            if id or not (isinstance(outcome, NotApplied) and outcome.reason == "cancelled") or time.monotonic() >= deadline:
                 return outcome
 
     def cancel(self, key: str, id: str) -> Outcome:

@@ -25,6 +25,10 @@ class _Parser(DefaultParser):  # type: ignore[valid-type,misc]
         return redis.ResponseError(response)
 
 
+class _Unexecuted(Unavailable):
+    """Every attempt of a write was answered, and none was executed."""
+
+
 class Connections:
     """A connection belongs to one call, and becomes idle only once that has read its whole reply.
 
@@ -82,10 +86,14 @@ class Connections:
             raise reply
         return reply
 
-    def ask(self, *command: Word) -> Any:
+    def deadline(self) -> float:
+        """Returns until when a call that begins now is tried."""
+        return time.monotonic() + self._timeout
+
+    def ask(self, *command: Word, deadline: float | None = None) -> Any:
         """Sends a command that is safe to repeat, until it is answered or the time is up."""
-        deadline, first = time.monotonic() + self._timeout, True
-        writes = command[0] in ("REQ", "CANCEL")
+        deadline, first = deadline or self.deadline(), True
+        writes = unexecuted = command[0] in ("REQ", "CANCEL")
         passing = ("NOTREADY", "REFUSED") if writes else ("NOTREADY", "REFUSED", "OOM")
         while True:
             try:
@@ -103,17 +111,18 @@ class Connections:
                     raise (Refused if certain else Unavailable)(problem) from None
             except (redis.ConnectionError, redis.TimeoutError) as e:
                 problem = f"no answer from the proxy: {e}"
+            unexecuted &= problem.startswith("NOTREADY")
             if time.monotonic() >= deadline:
-                raise Unavailable(problem)
+                raise (_Unexecuted if unexecuted else Unavailable)(problem)
             first = False
             time.sleep(random.uniform(0, 0.1))
 
-    def settle(self, id: str, *command: Word) -> Outcome:
-        """Sends REQ or CANCEL."""
+    def settle(self, id: str, *command: Word, deadline: float | None = None, fresh: bool = False) -> Outcome:
+        """Sends REQ or CANCEL. An ID is fresh if nobody else can have sent it."""
         try:
-            verdict = self.ask(*command)
+            verdict = self.ask(*command, deadline=deadline)
         except Unavailable as e:
-            return Unknown(id, str(e))
+            return NotApplied(id, "not-ready") if fresh and isinstance(e, _Unexecuted) else Unknown(id, str(e))
         if verdict[0] == "not-applied":
             return NotApplied(id, verdict[1])
         position, result = Position(*verdict[1:5]), verdict[5]

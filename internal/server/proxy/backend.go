@@ -39,11 +39,14 @@ type upstream struct {
 // unknown. That may end a little late, so that a command is served behind one that has timed out.
 func (up *upstream) deadline(came, now time.Duration) time.Duration {
 	due, grace := came+up.timeout, up.grace(now)
-	if now+grace >= due+up.timeout/8 {
+	if now+grace >= came+up.longest() {
 		return now
 	}
 	return max(due, now+grace)
 }
+
+// longest is the most that a command takes, with its grace.
+func (up *upstream) longest() time.Duration { return up.timeout + up.timeout/8 }
 
 // grace is time for a round and its cancellation, and as much again.
 func (up *upstream) grace(now time.Duration) time.Duration {

@@ -146,6 +146,7 @@ func (b *batch) Finished(report engine.Report, items []engine.Item) {
 	if (report.Status == outcome.Expired || report.Status == outcome.Ahead) && b.needsID() {
 		b.up.dates.forget(b.group)
 	}
+	b.line.served = report.Status == outcome.Committed || report.Reason == outcome.Cancelled || report.Trouble == outcome.Overloaded
 	if report.Cancelled && report.Status == outcome.NotApplied {
 		b.line.cutoff = b.up.engine.Now()
 	}
@@ -199,7 +200,7 @@ func (b *batch) finishWrite(r *request.Request, report engine.Report, response [
 	}
 	if report.Rejected() && alone {
 		r.Rejected = report.Err
-	} else if o.Status == outcome.Unknown && o.Reason != outcome.CutOff && report.Unexecuted {
+	} else if o.Status == outcome.Unknown && o.Reason != outcome.CutOff && (report.Unexecuted || b.line.purge != nil) {
 		r.Rejected, o = unsent(o.Reason), outcome.Refusal(o.Reason)
 	}
 	r.ID, r.Outcome = report.ID, o

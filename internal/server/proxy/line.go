@@ -27,6 +27,7 @@ type line struct {
 	recalls int // so many at the front are parts of a sequence that was performed, and whose transcript is lost
 
 	cutoff time.Duration // when a batch was last cancelled for lack of time; what had come by then has no more
+	served bool          // the last batch met a leader, if only one that was too busy
 
 	purge *purge // if it is set, the line is a piece of that, and sends cancellations in place of its writes
 }
@@ -61,7 +62,7 @@ func (l *line) begin(now time.Duration) {
 
 // sendNext sends the next batch. The table's lock is held, and it releases that.
 func (l *line) sendNext(now time.Duration) {
-	if l.purgeCaught(now) {
+	if l.purgeDue(now) {
 		return
 	}
 	b := &l.batch
@@ -73,6 +74,9 @@ func (l *line) sendNext(now time.Duration) {
 	l.table.mu.Unlock()
 
 	b.deadline = b.up.deadline(b.reqs[0].Came, now)
+	if l.purge != nil { // it leaves no write in doubt, so it needs no grace
+		b.deadline = b.reqs[0].Came + b.up.longest()
+	}
 	if recall {
 		b.recall()
 		return

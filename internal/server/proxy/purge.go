@@ -10,8 +10,8 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/request"
 )
 
-// A line may hold more rounds of writes than fit between an election and their verdicts. The proxy cannot call
-// those not applied, since others may have sent their IDs. So it cancels them, and all in one round, since
+// A line may hold more rounds of writes than fit between an election and their verdicts, or into their timeout. The proxy
+// cannot call those not applied, since others may have sent their IDs. So it cancels them, and all in one round, since
 // cancellations have no order to keep. See journal/208-a-deadline-in-every-queue.md.
 
 // A purge cancels the first n writes of a line. The line waits for it, or a later read could miss a write that proves to have committed.
@@ -21,9 +21,12 @@ type purge struct {
 	pieces atomic.Int32 // that are unfinished
 }
 
-// purgeCaught begins a purge if that is due, and reports whether it did. The table's lock is held, and if so it releases that.
-func (l *line) purgeCaught(now time.Duration) bool {
-	n := l.caughtAndDue(now)
+// purgeDue begins a purge if that is due, and reports whether it did. The table's lock is held, and if so it releases that.
+func (l *line) purgeDue(now time.Duration) bool {
+	if l.purge != nil || l.recalls > 0 || !canBePurged(l.queue[0]) || l.batch.up.engine.Level() < cluster.PurgeLevel {
+		return false
+	}
+	n := max(l.caughtAndDue(now), l.outOfTime(now))
 	if n == 0 {
 		return false
 	}
@@ -48,7 +51,7 @@ func (l *line) purgeCaught(now time.Duration) bool {
 func (l *line) caughtAndDue(now time.Duration) (n int) {
 	b := &l.batch
 	elected := b.up.engine.Elected(b.group)
-	if l.queue[0].Came >= elected || l.purge != nil || l.recalls > 0 || b.up.engine.Level() < cluster.PurgeLevel {
+	if l.queue[0].Came >= elected {
 		return 0
 	}
 	timeout, round := max(b.up.engine.ElectionTimeout(), shortestTimeout), now-max(b.sent, elected)
@@ -57,16 +60,33 @@ func (l *line) caughtAndDue(now time.Duration) (n int) {
 	if !overdue && (b.sent == 0 || now-elected < timeout*3/4 || 2*round < left) {
 		return 0
 	}
-	for _, r := range l.queue {
-		if !isWrite(r) || r.Came >= elected || r.ID.IsZero() || r.FailFast || r.Since != 0 || !r.Write.CanBePart() || r.Write.Kind() == command.Void {
-			break
-		}
-		n++
-	}
+	n = l.purgeable(elected)
 	if n == 0 || !overdue && together(l.queue[:n], l.most) == n && round < left { // their own round takes no longer
 		return 0
 	}
 	return n
+}
+
+// outOfTime returns how many writes at the front must be cancelled now, because the first would be refused while its group serves.
+// They include those whose time ends soon after. Otherwise a steady overload would leave the line no round for anything else.
+func (l *line) outOfTime(now time.Duration) int {
+	up, came := l.batch.up, l.queue[0].Came
+	if !l.served || came >= l.cutoff && up.deadline(came, now) > now {
+		return 0
+	}
+	return l.purgeable(max(l.cutoff, now+2*up.grace(now)-up.longest()))
+}
+
+// purgeable returns how many writes at the front came before that time, and can be cancelled.
+func (l *line) purgeable(before time.Duration) (n int) {
+	for n < len(l.queue) && l.queue[n].Came < before && canBePurged(l.queue[n]) {
+		n++
+	}
+	return n
+}
+
+func canBePurged(r *request.Request) bool {
+	return isWrite(r) && !r.ID.IsZero() && !r.FailFast && r.Since == 0 && r.Write.CanBePart() && r.Write.Kind() != command.Void
 }
 
 // endPiece does nothing if p is nil.

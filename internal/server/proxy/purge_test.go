@@ -53,3 +53,28 @@ func TestWhatALineCannotCommitInTimeAfterAnElectionIsCancelled(t *testing.T) {
 		t.Errorf("after %v, a resend got %v, and another command under its ID %v", earlier, resend.Outcome, reuse.Outcome)
 	}
 }
+
+// The first write is served, and the others' time runs out behind it.
+func TestWritesWhoseTimeRunsOutInALineThatIsServedGetVerdicts(t *testing.T) {
+	n, finished := new(moodyNode), make(owner, 10)
+	b := startBackend(t, n)
+	var reqs []*request.Request
+	for id := range cap(finished) {
+		w := command.NewTxn(nil, command.ReplySum).With(command.Step{Op: command.Add, Key: []byte("n"), N: 1})
+		reqs = append(reqs, &request.Request{Kind: request.Write, ID: outcome.NewID(n.now(), 0, uint64(id)<<2), Write: w, Owner: finished})
+		reqs[id].Waited = b.upstream.timeout * 17 / 16
+	}
+	reqs[0].Waited, reqs[0].Since = 0, 1 // so it travels alone
+	b.Submit(reqs)
+	for range reqs {
+		<-finished
+	}
+	if reqs[0].Outcome.Status != outcome.Committed {
+		t.Errorf("the first got %v, %v", reqs[0].Outcome, reqs[0].Rejected)
+	}
+	for _, r := range reqs[1:] {
+		if r.Rejected != nil || r.Outcome != outcome.Refusal(outcome.Cancelled) {
+			t.Fatalf("got %v, %v", r.Outcome, r.Rejected)
+		}
+	}
+}
