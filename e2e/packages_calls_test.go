@@ -256,3 +256,16 @@ v.close();
 		return "-NOTREADY no-leader: this command was not executed\r\n"
 	}))
 }
+
+func TestALargeWriteFromJavaEndsThoughTheProxyReadsNothing(t *testing.T) {
+	t.Parallel()
+	frozen, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	defer frozen.Close()
+	call := startDriver(t, append(inJava(t, "Driver"), "redis://"+frozen.Addr().String(), "500", cartScriptPath))
+	watchdog := time.AfterFunc(time.Minute, func() { frozen.Close() })
+	answer := call("write - SET seat " + strings.Repeat("x", 16<<20))
+	if !watchdog.Stop() || !strings.HasPrefix(answer, "unknown") {
+		t.Errorf("want unknown within a minute, and got %q", answer)
+	}
+}

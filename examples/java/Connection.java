@@ -1,9 +1,11 @@
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.BufferedInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
@@ -11,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** A connection to the proxy, so that the example needs only the JDK. A Redis library's call for raw commands can replace it. */
 final class Connection {
@@ -44,13 +47,28 @@ final class Connection {
                 socket.setSoTimeout(timeoutMs);
                 in = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
             }
-            out.writeTo(socket.getOutputStream());
+            write(socket, out);
             Object reply = read();
             answered = true;
             return reply;
         } finally {
             if (!answered) socket.close(); // or the next call would read this one's reply
         }
+    }
+
+    /** A socket's own timeout covers only reads. */
+    private void write(Socket to, ByteArrayOutputStream bytes) throws IOException {
+        var written = new CompletableFuture<Void>();
+        written.orTimeout(timeoutMs, MILLISECONDS).exceptionally(late -> {
+            try {
+                to.close();
+                return null;
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
+        bytes.writeTo(to.getOutputStream());
+        written.complete(null);
     }
 
     /** Keys are any bytes. One that is not part of valid UTF-8 becomes a lone surrogate, so that the key can be sent again. */
