@@ -457,7 +457,7 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [meter-1. On 64 groups, COPYs still killed the nodes](meter-1-many-groups-ran-past-the-memory-limit.md) **open**
 - [meter-2. One client that watched free seats made other clients' scripts wait for seconds](meter-2-a-watcher-held-up-other-clients-scripts.md)
 - [meter-3. Transactions of long floats, within the limit, caused elections](meter-3-long-floats-in-many-groups-caused-elections.md)
-- [mute-1. A node that could not send let an ID expire](mute-1-a-muted-node-let-an-id-expire.md) **open**
+- [mute-1. A node that could not send let an ID expire](mute-1-a-muted-node-let-an-id-expire.md)
 - [operator-1. `import` left out a quarter of the keys, and exited with 0, if Redis restarted](operator-1-an-import-lost-keys-to-a-restart.md)
 - [operator-2. After a full disk, `verdict changes >> file` had no whole line for a change](operator-2-an-export-lost-a-line.md)
 - [operator-3. One key with the reserved prefix stopped `import` on every run](operator-3-a-reserved-key-stopped-an-import.md)

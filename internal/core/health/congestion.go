@@ -46,7 +46,10 @@ func (m *Monitor) reviewCongestion() time.Duration {
 
 // patience returns for how long a node may go unheard before it counts as out of reach. That is
 // the election timeout, unless the network is congested.
-func (m *Monitor) patience() time.Duration { return max(m.ceiling, m.repair) }
+//
+// A cut-off node may wait twice, as a replica and then as an origin, before it says unknown.
+// The group holds no floor for it meanwhile, so both waits must fit well into an ID's life.
+func (m *Monitor) patience() time.Duration { return max(m.ceiling, min(m.repair, m.retention/4)) }
 
 // Stretch returns how much longer than usual to wait for word from any node, because the network is congested.
 func (m *Monitor) Stretch() time.Duration { return m.patience() - m.ceiling }

@@ -60,6 +60,31 @@ func TestACutIsNoticedWhileQueuesAreFull(t *testing.T) {
 	})
 }
 
+// The group hears nothing of the write, and so does not hold its floor for it. The cut ends once that has passed.
+func TestFullQueuesKeepNoWriteWaitingUntilItsIDExpires(t *testing.T) {
+	for name, minority := range map[string]func(*stage) []*node{
+		"a follower":  func(s *stage) []*node { return []*node{s.a} },
+		"two of them": func(s *stage) []*node { return []*node{s.a, s.b} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			tellFromFounding(t, 3, 5, 6, func(s *stage) {
+				s.settings.Retention = 10 * timeout
+				s.raiseCurtain()
+				s.fillQueues()
+				mend := s.isolate(minority(s)...)
+				write := s.req(s.a, s.incr(0))
+				for range 12 {
+					s.req(s.leader, s.incr(0))
+					s.pass(timeout)
+				}
+				mend()
+				s.within(50*timeout, "the write is answered", write.answered)
+				s.expect(write, outcome.Unknown)
+			})
+		})
+	}
+}
+
 func TestACutIsNoticedAsSoonAsEverOnceQueuesAreEmpty(t *testing.T) {
 	tell(t, 3, func(s *stage) {
 		s.fillQueues()()
