@@ -24,10 +24,17 @@ func (r *Replica) LeaderTail() message.EntryID {
 }
 
 // Pause keeps a leader from proposing for d, from now on. It ends an earlier pause, and does not outlast the term.
+// While verdicts are due after its election, all its pauses together take only half of the time that a backlog leaves spare.
 func (r *Replica) Pause(d time.Duration) {
-	if r.lead != nil {
-		r.lead.proposer.resumes = r.w.Now.Running + d
+	if r.lead == nil {
+		return
 	}
+	p, now := &r.lead.proposer, r.w.Now.Running
+	p.pauses -= max(p.resumes-now, 0)
+	if r.w.Since(p.began) < 2*r.w.ElectionTimeout {
+		d = min(d, r.w.ElectionTimeout/8-p.pauses)
+	}
+	p.resumes, p.pauses = now+d, p.pauses+d
 }
 
 func (r *Replica) paused() bool { return r.w.Now.Running < r.lead.proposer.resumes }
