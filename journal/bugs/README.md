@@ -496,6 +496,7 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [sale-1. The audit's recorder took a late reply for the next one](sale-1-the-recorder-read-a-late-reply.md)
 - [sale-2. With hundreds of long scripts waiting, the proxy still said `unknown`](sale-2-unknown-behind-many-scripts.md)
 - [sale-3. A second restart, while a proof was withheld, stopped groups](sale-3-a-second-restart-without-a-proof.md)
+- [sale-4. After a downgrade, a withheld proof was believed](sale-4-a-downgrade-believed-a-withheld-proof.md)
 - [seller-1. Node's `finishCarts` broke carts with a key that is not UTF-8](seller-1-node-damaged-a-carts-keys.md)
 - [seller-2. After an interrupted call, Python gave the next caller its reply](seller-2-a-reply-went-to-the-next-caller.md)
 - [seller-3. A repeated cart refunded tickets that it had sold](seller-3-a-sold-part-was-voided.md)

@@ -6,7 +6,7 @@
 //	mark    = origin  end  (replica | file | fence)...
 //	origin  = chain  machine  booted
 //	end     = salt  segment  offset  sum
-//	replica = 1  group  replica  fence:2  trusted:2
+//	replica = 1  group  replica  fence:2  trusted:2  withheld
 //	file    = 2  sum(name)  sum(contents)  sum(next contents)
 //	fence   = 3  group<<32|place  replica  fence:2
 //
@@ -215,13 +215,22 @@ func (m *Mark) Replaced(name string, data []byte) {
 func (m *Mark) SetProof(g cluster.GroupID, p disk.Proof) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.set(record{replicaKind, uint64(g), uint64(p.Replica), p.Fence.Term, p.Fence.Index, p.Trusted.Term, p.Trusted.Index, uint64(p.Withheld)})
+	m.set(record{replicaKind, uint64(g), uint64(disguised(p)), p.Fence.Term, p.Fence.Index, p.Trusted.Term, p.Trusted.Index, uint64(p.Withheld)})
 	for place, own := range p.Own {
 		k := fenceKey(g, place)
 		if _, used := m.places[k]; used || own.Replica != 0 {
 			m.set(record{k[0], k[1], uint64(own.Replica), own.At.Term, own.At.Index})
 		}
 	}
+}
+
+// disguised turns p's replica into the one that is stored, and back. A release that
+// knows of no withheld proofs must take such a proof for another replica's, or it would believe it.
+func disguised(p disk.Proof) cluster.ReplicaID {
+	if p.Withheld != 0 {
+		return ^p.Replica
+	}
+	return p.Replica
 }
 
 // Proof returns what SetProof was last given for g, or zero.
@@ -234,6 +243,7 @@ func (m *Mark) Proof(g cluster.GroupID) disk.Proof {
 	}
 	r := m.records[at]
 	p := disk.Proof{Replica: cluster.ReplicaID(r[2]), Fence: disk.Position{Term: r[3], Index: r[4]}, Trusted: disk.Position{Term: r[5], Index: r[6]}, Withheld: int64(r[7])}
+	p.Replica = disguised(p)
 	for place := range p.Own {
 		if at, ok := m.places[fenceKey(g, place)]; ok {
 			r := m.records[at]

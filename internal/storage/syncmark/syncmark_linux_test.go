@@ -4,6 +4,8 @@ import (
 	"errors"
 	"os"
 	"testing"
+
+	"github.com/tallyhoe/verdict/internal/core/disk"
 )
 
 // begun returns a new mark, a folder that fits it, and how to open it again.
@@ -72,5 +74,22 @@ func BenchmarkSynced(b *testing.B) {
 	m, folder, _ := begun(b)
 	for b.Loop() {
 		m.Synced(folder.Ends[0])
+	}
+}
+
+// d0d74786 reads the first seven words of the record, and believes the proof if they name its replica.
+func TestThePreviousReleaseFindsNoProofThatIsWithheld(t *testing.T) {
+	m, _, open := begun(t)
+	for _, withheld := range []int64{0, 99, 0} {
+		p := disk.Proof{Replica: 5, Fence: disk.Position{Index: 1}, Trusted: disk.Position{Term: 2, Index: 9}, Withheld: withheld}
+		m.SetProof(7, p)
+		m.Close()
+		m, _ = open()
+		if got := m.Proof(7); got != p {
+			t.Errorf("%+v came back as %+v", p, got)
+		}
+		if believed := m.records[m.places[key{replicaKind, 7}]][2] == 5; believed != (withheld == 0) {
+			t.Errorf("withheld is %d, and believed is %v", withheld, believed)
+		}
 	}
 }
