@@ -455,6 +455,7 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [ledger-1. With TLS, a connection's first commands were refused](ledger-1-first-commands-over-tls-were-refused.md)
 - [ledger-2. Verdicts were late behind scripts on a tagged connection too](ledger-2-late-behind-scripts-on-a-tagged-connection.md)
 - [lineage-3. A congestion that was over excused the next slow leader](lineage-3-a-past-congestion-excused-a-slow-leader.md)
+- [lineage-4. Histories that parted in their first reign passed for one](lineage-4-the-first-reign-had-no-fingerprint.md)
 - [meter-1. On 64 groups, COPYs still killed the nodes](meter-1-many-groups-ran-past-the-memory-limit.md) **open**
 - [meter-2. One client that watched free seats made other clients' scripts wait for seconds](meter-2-a-watcher-held-up-other-clients-scripts.md)
 - [meter-3. Transactions of long floats, within the limit, caused elections](meter-3-long-floats-in-many-groups-caused-elections.md)

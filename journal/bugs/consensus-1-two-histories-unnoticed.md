@@ -25,7 +25,7 @@ A leader also knows how far its own reign can have come. At first it went by its
 That stopped nobody, since a deposed leader commits nothing. It now goes by the end of its log, as TestADeposedLeaderDoesNotTakeALaterCommitForAnotherHistory checks.
 
 A model that tested the fix found a worse false alarm. Snapshots of ace6f637 are of level 10, but have no lineage. So after an upgrade from that build, each replica began its own at another entry, and sound replicas shunned each other.
-The first reign of a lineage is now compared only by its term and its end, and earlier terms contradict nothing. TestLineagesThatBeganAtDifferentEntriesAgree fails without that.
+The first reign of [such a lineage](lineage-4-the-first-reign-had-no-fingerprint.md) is now compared only by its term and its end, and earlier terms contradict nothing. TestLineagesThatBeganAtDifferentEntriesAgree fails without that.
 
 That costs 33 bytes a term in each snapshot and delta, and about 15 bytes in each of those messages.
 

@@ -39,8 +39,13 @@ func (l Lineage) with(term, index uint64, at Stamp) Lineage {
 	if len(l) == maxReigns {
 		l = slices.Delete(l, 0, 1)
 	}
+	return append(l, reignFrom(term, index, at))
+}
+
+// reignFrom returns the reign that every replica begins at this entry.
+func reignFrom(term, index uint64, at Stamp) cluster.Reign {
 	const odd = 0x9e3779b97f4a7c15
-	return append(l, cluster.Reign{Term: term, First: index, Last: index, Fingerprint: (uint64(at.Time)*odd+uint64(at.Stopwatch))*odd>>32 | 1})
+	return cluster.Reign{Term: term, First: index, Last: index, Fingerprint: (uint64(at.Time)*odd+uint64(at.Stopwatch))*odd>>32 | 1}
 }
 
 // Contradicts reports whether a history that has reached other is neither a part of this one, nor can go on from it.
@@ -55,7 +60,8 @@ func (l Lineage) Contradicts(other cluster.Reign) bool {
 	case i == len(l):
 		return other.First <= l.Latest().Last
 	}
-	return i > 0
+	whole := l[0].Fingerprint != 0 && len(l) < maxReigns
+	return i > 0 || whole
 }
 
 // copyLineage reports whether the lineage, if there is one, has been copied.

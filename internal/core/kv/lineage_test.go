@@ -57,3 +57,25 @@ func TestLineagesThatBeganAtDifferentEntriesAgree(t *testing.T) {
 		}
 	}
 }
+
+// The entry that brings the level is the same at every replica, so the first reign can be compared like any other.
+func TestHistoriesThatPartInTheirFirstReignContradictEachOther(t *testing.T) {
+	of := func(term uint64, times ...int64) Lineage {
+		s := New(0, Heap, 1)
+		defer s.Close()
+		s.Begin(1, 1, Stamp{Time: 1, Level: cluster.LineageLevel - 1})
+		for i, at := range times {
+			s.Begin(term, uint64(i+2), Stamp{Time: at, Level: cluster.LineageLevel})
+		}
+		return slices.Clone(s.Lineage())
+	}
+	history := of(3, 30, 31)
+	if part := of(3, 30); history.Contradicts(part.Latest()) || part.Contradicts(history.Latest()) {
+		t.Error("a history contradicts its own beginning")
+	}
+	for _, other := range []Lineage{of(3, 35, 36), of(2, 20), of(4, 40)} {
+		if !history.Contradicts(other.Latest()) {
+			t.Errorf("%v passes for a part of %v", other, history)
+		}
+	}
+}
