@@ -14,6 +14,16 @@ Promptness was the reason to keep the clause. But [both needless waits](../177-t
 
 **What still loses the write.** If the fifth node stays down beyond the grace period, the four serve, as in 7ce2934a. They see just what they would see if all had been killed at the moment of the move, and the fifth had died. The fault model demands service then.
 
+The finder's script never starts the fifth node again, so it still exits 1. We ran it on real processes, and a copy that starts that node 4 s after the others. 7ce2934a was given no `--marks`.
+
+| Build | The fifth node stays down | It is back within the grace period |
+|---|---|---|
+| 7ce2934a | The write is lost after 5.1 s (3 runs of 3) | Reads are refused (2 of 2) |
+| d0d74786 | It is lost within 0.3 s (the finder's 5 of 5) | It is lost (1 of 1) |
+| 2f2402b1 | It is lost after 5.1 s (3 of 3) | Reads are refused (2 of 2) |
+
+So the mark loses nothing here that waiting keeps. And none of the four can recognise the old copies: no byte of their folders or marks has changed since before the move.
+
 **Cost.** With one of five nodes down, restarting three or four processes together now stops their groups for the grace period.
 
 **Tests.** TestThreeFoldersThatHaveRunElsewhereWaitForTheGracePeriod fails `leader_completeness` without the fix. The row of TestEnough for four proofs now demands the wait. The rule only forbids more, so the proofs are unchanged.

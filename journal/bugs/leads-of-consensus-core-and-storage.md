@@ -6,7 +6,7 @@
 |---|---|---|
 | A rebooted voter that shows up briefly ends a restarting voter's proof. | Mended with [consensus-3](consensus-3-one-start-ended-anothers-proof.md). | TestAnotherStartDoesNotEndTheProofOfAVoterThatIsDown |
 | So does a learner that is still catching up, at each new leader. | Likewise: its fence is now for itself alone. | TestALearnerThatIsCatchingUpDoesNotEndTheProofOfAFormerLeader, which is new |
-| With no room for outcomes, a stream of `CANCEL`s blocks every release. | Mended with [core-1](core-1-a-refused-transaction-committed.md). From level 10, a cancellation voids its own ID, as any refusal does. | By reading. TestReleasesPassWhileNotEvenRefusalsHaveRoom has that path. |
+| With no room for outcomes, a stream of `CANCEL`s blocks every release. | Mended with [core-1](core-1-a-refused-transaction-committed.md). From level 10, a cancellation voids its own ID, as any refusal does. | TestAStreamOfCancellationsBlocksNoRelease: all 30 releases are refused at level 9, and none at level 10. |
 | A resend is refused while its watched copy is in the log, unapplied. | Likewise. An early answer now depends on the ID alone. | TestNothingCommitsUnderARefusedID |
 | `recallAll` panics, as a priority can rise. | Ruled out. A leader leaves out a resend only if an earlier write has decided its ID, and that no longer depends on a priority. | By reading |
 | Keys that a restore has merged share a hash and a version, so a delta removes the wrong one. | Ruled out. `State.adopt` gives one a new version. | TestMergedKeysWithOneHashGetDifferentVersions |

@@ -133,6 +133,22 @@ func TestReleasesPassWhileNotEvenRefusalsHaveRoom(t *testing.T) {
 	}
 }
 
+func TestAStreamOfCancellationsBlocksNoRelease(t *testing.T) {
+	for level, want := range map[cluster.Level]outcome.Status{cluster.RefusalLevel - 1: outcome.NotApplied, cluster.RefusalLevel: outcome.Committed} {
+		d := newDriver(Heap)
+		const seats = 30
+		for i := range seats {
+			d.do(set(seat(i), []byte("ann"), 0))
+		}
+		for i := range seats {
+			d.begin(Stamp{Time: d.Time() + 100, Short: room.Outcomes | room.Reserve, Level: level})
+			why := d.Refuse(outcome.NewID(d.Time(), 3, uint64(i)<<2), outcome.Cancelled, func(uint64) Priority { return Ordinary })
+			equal(t, "the cancellation", why, outcome.Cancelled)
+			equal(t, "the release", d.apply(txnOf(del(seat(i)))).Status, want)
+		}
+	}
+}
+
 func TestAPlainReleaseThatReadsPassesInAShortage(t *testing.T) {
 	d := newDriver(Heap)
 	d.do(set(seat(0), []byte("ann"), 0))
