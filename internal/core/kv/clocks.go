@@ -43,15 +43,6 @@ const (
 	excessSize = 8
 )
 
-// copyExcess reports whether the excess, if there is one, has been copied.
-func (p *Snapshot) copyExcess(c *chunker) bool {
-	if p.excess != 0 && c.fits(excessSize) {
-		c.item(excessTag, uint64(p.excess))
-		p.excess = 0
-	}
-	return p.excess == 0
-}
-
 func (l *Loader) excess(b []byte) (rest []byte, err error) {
 	if len(b) < excessSize {
 		return nil, errShort

@@ -13,27 +13,18 @@ const (
 // Mark returns the time below which a brief ID has expired.
 func (s *State) Mark() int64 { return max(s.floor, s.mark) }
 
-// forget drops what only expired IDs could need.
+// forget drops what only expired IDs could need, and those below closedBelow.
 func (s *State) forget() {
 	floor, mark := dateOf(s.floor), briefDates+dateOf(s.Mark())
 	s.outcomes.forget(0, floor)
 	if s.outcomes.brief > 0 { // or the search for them would miss the cache at every entry
 		s.outcomes.forget(briefDates, mark)
 	}
-	s.forgetRefusals(0, floor)
-	s.filterBytes -= s.thresholds.forget(0, floor)
+	s.forgetRefusals(0, max(floor, s.closedBelow))
+	s.filterBytes -= s.thresholds.forget(0, max(floor, s.closedBelow))
 	s.filterBytes -= s.thresholds.forget(briefDates, mark)
 	s.responses.forget(s.floor)
 	s.briefResponses.forget(s.Mark())
-}
-
-// copyMark reports whether the mark, if there is one, has been copied.
-func (p *Snapshot) copyMark(c *chunker) bool {
-	if p.mark != 0 && c.fits(markSize) {
-		c.item(markTag, uint64(p.mark))
-		p.mark = 0
-	}
-	return p.mark == 0
 }
 
 func (l *Loader) mark(b []byte) (rest []byte, err error) {

@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
@@ -14,9 +15,10 @@ import (
 // A refusal gets a row in a bucket of refusals, and counts as a brief outcome. When those are short of room
 // too, the bucket's date is closed: a filter replaces its rows, and voids a few other IDs too.
 // As a last resort the filter goes, and then every ID of that date that has no outcome is void.
+// If the closed dates themselves take too much room, all dates up to some old one are closed together.
 //
-//  1. A refused ID has a row, or is in its date's filter, or it has expired.
-//  2. A closed date has a threshold, and no bucket of refusals.
+//  1. A refused ID has a row, or is in its date's filter, or is dated below closedBelow, or it has expired.
+//  2. A closed date has no bucket of refusals. It has a threshold, unless it is below closedBelow.
 //
 // A threshold from before [cluster.RefusalLevel] stands for refusals too, so it closes its date.
 
@@ -36,6 +38,10 @@ const fewRefusals = 4096
 // maxFilterBytes is a group's room for filters, which holds a million refusals. It belongs to the log's format too.
 const maxFilterBytes = 2 << 20
 
+// freeDates is how many closed dates a group keeps whatever its room. The default retention period has fewer,
+// and all but a minute of them are past. It belongs to the log's format too.
+const freeDates = 384
+
 // refusesByID reports whether this file applies to id.
 func (s *State) refusesByID(id outcome.ID) bool {
 	return s.level >= cluster.RefusalLevel && !id.Brief()
@@ -44,7 +50,16 @@ func (s *State) refusesByID(id outcome.ID) bool {
 // closed reports whether id is void unless it has an outcome.
 func (s *State) closed(id outcome.ID) bool {
 	i, found := s.thresholds.search(bucketDate(id))
-	return found && s.refusesByID(id) && s.thresholds[i].refused.has(id)
+	return bucketDate(id) < s.closedBelow || found && s.refusesByID(id) && s.thresholds[i].refused.has(id)
+}
+
+// surplusDates returns how many of the closed dates count as brief outcomes.
+func (s *State) surplusDates() int {
+	if s.level < cluster.RefusalLevel {
+		return 0
+	}
+	dates, _ := s.thresholds.search(briefDates)
+	return max(dates-freeDates, 0)
 }
 
 // void sees to it that nothing is ever executed under id, for which [State.Lookup] has no answer.
@@ -92,6 +107,10 @@ func (s *State) forgetRefusals(from, to int64) {
 
 // shrinkRefusals makes room, if the current entry asks for it. Group time was before until that entry.
 func (s *State) shrinkRefusals(before int64) {
+	if s.short.Has(room.Brief) && s.surplusDates() > 0 { // no forecast is sure of what follows such an entry
+		s.closedBelow = max(s.closedBelow, s.thresholds[s.surplusDates()-1].date+1)
+		s.forget()
+	}
 	if !s.short.Has(room.OldBrief) || before/closeEvery == s.time/closeEvery {
 		return
 	}
@@ -103,4 +122,17 @@ func (s *State) shrinkRefusals(before int64) {
 	if s.short.Has(room.Brief) && slices.ContainsFunc(s.thresholds, hasOldFilter) {
 		s.dropOldestFilter()
 	}
+}
+
+const closedTag = 'v'
+
+func (l *Loader) closedBelow(b []byte) (rest []byte, err error) {
+	if len(b) < 8 {
+		return nil, errShort
+	}
+	if le.Uint64(b) > briefDates {
+		return nil, errors.New("the closed dates are out of range")
+	}
+	l.state.closedBelow = int64(le.Uint64(b))
+	return b[8:], nil
 }

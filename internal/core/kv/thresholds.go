@@ -59,6 +59,9 @@ func (ts *thresholds) forget(from, to int64) (freed int) {
 		freed += len(t.refused)
 	}
 	*ts = slices.Delete(*ts, i, j)
+	if len(*ts) < cap(*ts)/4 {
+		*ts = append(thresholds(nil), *ts...)
+	}
 	return freed
 }
 
@@ -76,7 +79,7 @@ func (s *State) MayRefuse(id outcome.ID) bool {
 	if !found && s.outcomes.refusals > 0 { // its date may yet be closed
 		_, found = s.outcomes.search(refusalDates + bucketDate(id))
 	}
-	return found
+	return found || bucketDate(id) < s.closedBelow
 }
 
 // A Judge returns the priority of a write, judged by the keys that are as they were at version, or by [AsTheyAre].
