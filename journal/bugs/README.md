@@ -372,7 +372,7 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [fences-4. A replica with another history was elected, and stopped the others](fences-4-a-restart-forgets-a-stop.md)
 - [fences-5. A restart overwrites a replica that had stopped](fences-5-a-restart-overwrote-a-stopped-replica.md)
 - [fences-6. A lossy recovery left a group on one voter](fences-6-a-recovery-left-one-voter.md)
-- [fetch-1. A replica's own snapshot takes the room of the one that it fetches](fetch-1-two-drafts-shared-one-room.md) **open**
+- [fetch-1. A replica's own snapshot takes the room of the one that it fetches](fetch-1-two-drafts-shared-one-room.md)
 - [gateway-1. `List` of a `Tag` left out keys whose tag is not at their start](gateway-1-a-tags-listing-left-out-keys.md)
 - [gateway-2. A planned stop cut a pipeline, and go-redis ran it twice](gateway-2-a-stop-within-a-pipeline.md)
 - [gateway-3. A script's own error passed for a node's verdict](gateway-3-a-scripts-error-passed-for-a-verdict.md)

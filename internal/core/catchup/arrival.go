@@ -49,7 +49,9 @@ func (c *Receiver) beginArrival(f *fetch) error {
 	if meta.Index <= c.state.Commit || meta.Index < c.saver.saved {
 		return errOvertaken
 	}
-	f.arrival = &arrival{meta: meta, loader: kv.NewLoader(c.group, c.w.Memory, c.w.Rand.Uint64()), writer: c.w.Disk.BeginFetched(meta)}
+	_, _, own := c.sm.KV.Unsaved()
+	writer := c.w.Disk.BeginFetched(meta, disk.FetchSizes{Bytes: c.notice.Bytes, OwnBytes: own})
+	f.arrival = &arrival{meta: meta, loader: kv.NewLoader(c.group, c.w.Memory, c.w.Rand.Uint64()), writer: writer}
 	return nil
 }
 

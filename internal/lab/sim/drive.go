@@ -113,7 +113,7 @@ func (d *drive) BeginSnapshot(meta disk.SnapshotMeta) disk.SnapshotWriter {
 	return &draft{d: d, snapshot: snapshot{SnapshotMeta: meta}}
 }
 
-func (d *drive) BeginFetched(meta disk.SnapshotMeta) disk.SnapshotWriter {
+func (d *drive) BeginFetched(meta disk.SnapshotMeta, _ disk.FetchSizes) disk.SnapshotWriter {
 	return d.BeginSnapshot(meta)
 }
 

@@ -13,6 +13,7 @@ type Volumes struct {
 	Shared    bool  // the snapshots are on the log's volume
 
 	LargestSnapshot int64
+	CutNeeds        int64 // the present snapshots, and what it takes to replace the largest
 }
 
 // Limit returns the bytes of data that v can keep. It is at least 1.
@@ -27,10 +28,15 @@ func (v Volumes) Limit() int64 {
 func withOutcomes(limit int64) int64 { return limit / 4 * 5 }
 
 // LogRoom returns what the log may fill. Only a few snapshots are written at a time, so small groups leave it more.
+// A node that has caught up, or whose volume has shrunk, can be beyond its limit. Its log then gives way, if that is of any use.
 func (v Volumes) LogRoom() int64 {
 	if !v.Shared {
 		return v.Log
 	}
 	snapshots := withOutcomes(v.Limit())
-	return v.Log - snapshots - min(snapshots, MostSnapshots*v.LargestSnapshot)
+	snapshots += min(snapshots, MostSnapshots*v.LargestSnapshot)
+	if v.CutNeeds < v.Log {
+		snapshots = max(snapshots, v.CutNeeds)
+	}
+	return v.Log - snapshots
 }

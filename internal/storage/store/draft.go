@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tallyhoe/verdict/internal/core/disk"
 	"github.com/tallyhoe/verdict/internal/storage/snapshot"
@@ -32,10 +33,11 @@ var errAborted = errors.New("snapshot was given up")
 type draft struct {
 	store   *Store
 	meta    disk.SnapshotMeta
-	base    *snapshotFile // the file that it is a delta to, or nil
-	most    int64         // about how large it may get
-	paced   bool          // it was asked for by the planner, so only the log waits for it
-	fetched bool          // it takes no turn of the planner's
+	base    *snapshotFile    // the file that it is a delta to, or nil
+	most    int64            // about how large it may get
+	paced   bool             // it was asked for by the planner, so only the log waits for it
+	fetched *disk.FetchSizes // nil for one of the node's own; only those take a turn of the planner's
+	written atomic.Int64     // bytes
 	encoder *snapshot.Writer
 	pages   pageWriter
 	work    chan struct{} // for the goroutine: queue, committed or err has changed
@@ -53,11 +55,6 @@ func (s *Store) BeginSnapshot(meta disk.SnapshotMeta) disk.SnapshotWriter {
 	return s.beginDraft(meta, nil, math.MaxInt64, (*draft).save)
 }
 
-// BeginFetched implements [disk.Disk].
-func (s *Store) BeginFetched(meta disk.SnapshotMeta) disk.SnapshotWriter {
-	return s.startDraft(&draft{meta: meta, most: math.MaxInt64, fetched: true}, (*draft).save)
-}
-
 func (s *Store) beginDraft(meta disk.SnapshotMeta, base *snapshotFile, most int64, save func(*draft) error) *draft {
 	return s.startDraft(&draft{meta: meta, base: base, most: most}, save)
 }
@@ -67,9 +64,10 @@ func (s *Store) startDraft(d *draft, save func(*draft) error) *draft {
 	d.pages.full, d.paced = d.push, s.planner.wants(d.meta.Group)
 	_, _ = d.pages.Write(make([]byte, snapshot.HeadSize)) // it cannot fail
 	d.encoder = snapshot.NewWriter(&d.pages, d.meta)
-	if !d.fetched {
+	if d.fetched == nil {
 		s.planner.begin(d.meta.Group, d.base != nil)
 	}
+	s.underWay.add(d)
 	s.logCeiling.tried.Store(int64(s.sinceOpen()))
 	if !s.spawn(func() { d.end(save(d)) }) {
 		d.end(errAborted)
@@ -123,7 +121,8 @@ func (d *draft) change(do func()) {
 }
 
 func (d *draft) end(err error) {
-	if !d.fetched {
+	d.store.underWay.remove(d)
+	if d.fetched == nil {
 		d.store.planner.end(d.meta.Group)
 	}
 	d.mu.Lock()
@@ -191,7 +190,9 @@ func (d *draft) saveWhole() error {
 	name := snapshotSet.newDraft()
 	create := d.store.fs.Create
 	if d.succeeds() {
-		create = d.store.createPatiently
+		create = d.store.patiently(d.store.whenRoom)
+	} else if d.fetched != nil {
+		create = d.store.patiently(d.store.afterOwn)
 	}
 	chain, err := d.writeFile(name, create)
 	err = abortIfNoRoom(err)
@@ -279,6 +280,7 @@ func (d *draft) writePage(file vfs.File, data []byte, start, written int64) erro
 	d.store.logCeiling.tried.Store(int64(d.store.sinceOpen()))
 	n, err := file.WriteAt(vfs.Pad(data), start+written)
 	d.store.snapshotWritten.Add(int64(n))
+	d.written.Add(int64(n))
 	return err
 }
 

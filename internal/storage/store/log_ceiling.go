@@ -16,6 +16,9 @@ const (
 	// releaseRoom is the part of the reserve that records never get. It holds a release of each of 1,024 groups.
 	releaseRoom = 6 << 20
 
+	// logSlack is how far a log may pass its room.
+	logSlack = reserveSize - releaseRoom
+
 	// snapshotPatience is several of the planner's retries.
 	snapshotPatience = 3 * time.Second
 )
@@ -30,7 +33,7 @@ type logCeiling struct {
 }
 
 func (c *logCeiling) reached(size, room int64, sinceTried time.Duration) bool {
-	slack := size + reserveSize - releaseRoom
+	slack := size + logSlack
 	switch {
 	case size <= room:
 		c.most = 0

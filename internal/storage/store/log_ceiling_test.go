@@ -130,3 +130,32 @@ func TestAStartCutsALogThatHasTakenItsSnapshotsRoom(plain *testing.T) {
 		t.Errorf("of %d bytes of log, the start has left %d", before, after)
 	}
 }
+
+// A replica that catches up may reach one and a half times the limit.
+func TestTheLogLeavesRoomForASnapshotBeyondTheLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		mem := crashfs.New()
+		mem.SetCapacity(100 << 20)
+		s, _ := open(t, mem)
+		bootstrapAt9(t, s, 7)
+		saveAt := func(index uint64) {
+			w := s.BeginSnapshot(metaAt(7, 1, 1, index))
+			fill(w, 28)
+			w.Commit()
+			measured()
+			must(t, outcomeOf(t, w))
+		}
+		saveAt(9)
+		index := uint64(10)
+		for ; !errors.Is(s.Trouble(never), ErrStalled); index++ {
+			s.BeginSnapshot(metaAt(7, 1, 1, 9)).Abort() // as if each had failed
+			appendSet(s, 7, index, "seat", 500_000, 0)
+			s.Kick()
+			time.Sleep(time.Second)
+		}
+		saveAt(index - 2)
+		if err := s.Trouble(never); errors.Is(err, ErrStalled) {
+			t.Error(err)
+		}
+	})
+}

@@ -16,26 +16,29 @@ func (s *Store) whenRoom(step func() error) error {
 	return err
 }
 
-func (s *Store) createPatiently(name string) (vfs.File, error) {
-	f := patientFile{store: s}
-	err := s.whenRoom(func() (err error) {
-		f.File, err = s.fs.Create(name)
-		return err
-	})
-	return f, err
+// patiently returns a function that creates a file, each of whose steps goes through repeat.
+func (s *Store) patiently(repeat func(step func() error) error) func(name string) (vfs.File, error) {
+	return func(name string) (vfs.File, error) {
+		f := patientFile{repeat: repeat}
+		err := repeat(func() (err error) {
+			f.File, err = s.fs.Create(name)
+			return err
+		})
+		return f, err
+	}
 }
 
 type patientFile struct {
 	vfs.File
-	store *Store
+	repeat func(step func() error) error
 }
 
 func (f patientFile) Allocate(size int64) error {
-	return f.store.whenRoom(func() error { return f.File.Allocate(size) })
+	return f.repeat(func() error { return f.File.Allocate(size) })
 }
 
 func (f patientFile) WriteAt(p []byte, offset int64) (n int, err error) {
-	err = f.store.whenRoom(func() error {
+	err = f.repeat(func() error {
 		n, err = f.File.WriteAt(p, offset)
 		return err
 	})
@@ -45,7 +48,7 @@ func (f patientFile) WriteAt(p []byte, offset int64) (n int, err error) {
 // withoutReserve is [vfs.WithoutReserve] for a file that may be patient.
 func withoutReserve(file vfs.File) vfs.File {
 	if f, ok := file.(patientFile); ok {
-		return patientFile{vfs.WithoutReserve(f.File), f.store}
+		return patientFile{vfs.WithoutReserve(f.File), f.repeat}
 	}
 	return vfs.WithoutReserve(file)
 }

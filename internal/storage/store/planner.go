@@ -44,7 +44,9 @@ type planner struct {
 }
 
 // WantsSnapshot implements [disk.Disk].
-func (s *Store) WantsSnapshot(g cluster.GroupID) bool { return s.planner.wants(g) }
+func (s *Store) WantsSnapshot(g cluster.GroupID) bool {
+	return s.planner.wants(g) && s.underWay.fitsBeside(g, s.freeForSnapshots())
+}
 
 func (p *planner) init(budget func() int64) {
 	p.budget, p.crowded = budget, new(atomic.Bool)

@@ -33,6 +33,9 @@ type space struct {
 	free    int64  // there
 	short   bool   // some volume is below lowWater
 	room.Volumes
+
+	snapshotsFree    int64 // on their volume
+	snapshotsWritten int64 // by then
 }
 
 // Room returns how many bytes of data the disk can keep, and whether something else has filled it. It reads only memory.
@@ -101,7 +104,7 @@ func (s *Store) measureSpace() {
 	log, snapshots := s.measureFolder(s.logDir()), s.measureSnapshots()
 	log.used += s.logEroder.bytes.Load()
 	snapshots.used += s.snapshotEroder.bytes.Load()
-	now := &space{fullest: s.dir, free: s.freeIn(s.dir)}
+	now := &space{fullest: s.dir, free: s.freeIn(s.dir), snapshotsFree: snapshots.free, snapshotsWritten: s.listing.written}
 	if log.free < now.free {
 		now.fullest, now.free = s.logDir(), log.free
 	}
@@ -110,6 +113,7 @@ func (s *Store) measureSpace() {
 	}
 	now.short = now.free < lowWater || log.free-(reserveSize-s.reserve.Held()) < lowWater
 	now.Volumes = room.Volumes{Log: log.free + log.used - reserveSize - lowWater, LargestSnapshot: snapshots.largest}
+	now.CutNeeds = s.snapshotSet.bytes.Load() + snapshots.largest + logSlack
 	if log.volume == snapshots.volume {
 		now.Log, now.Shared = now.Log+snapshots.used, true
 	} else {

@@ -89,6 +89,7 @@ type Store struct {
 	mark        *syncmark.Mark
 	snapshotSet *snapshotSet
 	planner     planner
+	underWay    underWay
 	pacer       *pacer
 	logThrottle logThrottle
 	logCeiling  logCeiling
