@@ -10,6 +10,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
+	"github.com/tallyhoe/verdict/internal/model/room"
 )
 
 func TestTakingAFreeSeatHoldsUpNoScripts(t *testing.T) {
@@ -56,5 +57,27 @@ func TestAForecastOfAbsentKeysIsNeverWrong(t *testing.T) {
 			tw.apply(oneOf(l, 0, 2, 5, 30))
 		}
 		tw.apply(0)
+	}
+}
+
+// The mark follows a second behind whenever plain writes have used their share of memory.
+func TestAWatchOfAnAbsentKeyOutlastsTheMark(t *testing.T) {
+	for _, c := range []struct {
+		level cluster.Level
+		age   int64
+		short room.Shortage
+		holds bool
+	}{
+		{cluster.NewestLevel, 59_000, room.OldBrief, true},
+		{cluster.NewestLevel, 61_000, room.OldBrief, false},
+		{cluster.NewestLevel, 2000, room.OldBrief | room.Brief, false},
+		{releasedLevel, 2000, room.OldBrief, false},
+	} {
+		s := newSolo(c.level)
+		watched := command.NewMulti(nil, s.watchAbsent("seat"), repeated("set seat ann", 1))
+		s.stamp.Time, s.stamp.Mark, s.stamp.Short = epoch+c.age, epoch+c.age-1000, c.short
+		if s.do(watched); s.KV.Get([]byte("seat")).Present() != c.holds {
+			t.Errorf("%+v: the watch did otherwise", c)
+		}
 	}
 }

@@ -43,6 +43,7 @@ const (
 	AbortLevel Level = 10 // a transaction changes nothing if one of its commands fails where Redis would run it
 
 	BriefFilterLevel Level = 10 // a threshold of brief IDs has a filter, so that a release by script can pass it
+	WatchLevel       Level = 10 // the mark spares recent watches of absent keys
 
 	WonLevel Level = 10 // an outcome says whether its write has won, even if the reply suggests otherwise
 	CutLevel Level = 10 // leaders pause, so that a backup has all groups at one instant
