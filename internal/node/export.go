@@ -12,6 +12,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/model/request"
+	"github.com/tallyhoe/verdict/internal/sys/sleep"
 )
 
 // An Export copies out one group as it was at one entry, while the group goes on.
@@ -58,11 +59,16 @@ func (n *Node) Commits(ctx context.Context, g cluster.GroupID) bool {
 	return o.Status == outcome.Committed || o.Reason == outcome.Sealed
 }
 
-// write returns the outcome of w, which is zero if ctx ends first.
+// write returns the outcome of w, which is zero if ctx ends first. It waits out
+// a lack of room for brief outcomes, which ends by itself as those grow old.
 func (n *Node) write(ctx context.Context, g cluster.GroupID, w command.Write) outcome.Outcome {
-	r := &request.Request{Kind: request.Write, Group: g, Write: w}
-	_ = n.Do(ctx, r)
-	return r.Outcome
+	for {
+		r := &request.Request{Kind: request.Write, Group: g, Write: w}
+		_ = n.Do(ctx, r)
+		if r.Outcome.Reason != outcome.NoRoom || !sleep.For(ctx, roomInterval/2) {
+			return r.Outcome
+		}
+	}
 }
 
 // Freeze is [host.Host.Freeze] for each of groups. To make it last, give them in [Config] at every later start.

@@ -18,6 +18,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/core/replica"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
+	"github.com/tallyhoe/verdict/internal/model/room"
 	"github.com/tallyhoe/verdict/internal/storage/snapshot"
 	"github.com/tallyhoe/verdict/internal/sys/sleep"
 )
@@ -211,10 +212,10 @@ func (s *server) loadPiece(_ context.Context, p Piece) (_ none, err error) {
 // checkRoom fails if the node has been sent more than it can hold. A serving node can be a third
 // over its limits, and its backup must fit on a node like it. So this allows for a half.
 func (s *server) checkRoom() error {
-	var bytes int64
+	var use room.Use
 	for _, a := range s.restoreBuffer.groups {
 		if a.state != nil {
-			bytes += a.state.Use().Total()
+			use.Add(a.state.Use())
 		}
 	}
 	tooMuch := func(what string, limit int64) error {
@@ -224,9 +225,9 @@ func (s *server) checkRoom() error {
 	switch disk, _ := s.store.Room(); {
 	case s.memory.InUse() > s.cfg.plan().Ceiling():
 		return tooMuch("memory", s.cfg.ProcessMemory)
-	case s.cfg.MemoryLimit > 0 && bytes-leastOutcomes > s.cfg.MemoryLimit/2*3:
+	case s.cfg.MemoryLimit > 0 && use.Keys+use.Kept-leastOutcomes > s.cfg.MemoryLimit/2*3: // brief outcomes may pass it by far
 		return tooMuch("--memory-limit", s.cfg.MemoryLimit)
-	case disk > 0 && bytes-leastOutcomes > disk/2*3:
+	case disk > 0 && use.Total()-leastOutcomes > disk/2*3:
 		return tooMuch("disk's limit for data", disk)
 	}
 	return nil

@@ -509,6 +509,8 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [state-4. A release that returned its hold was refused](state-4-a-release-that-returned-its-hold.md)
 - [steady-1. The proxy took a slow large write for an outage](steady-1-a-probe-waited-for-credit.md)
 - [stopped-1. A stopped replica pinned its node's log](stopped-1-a-stopped-replica-pins-the-log.md) **open**
+- [tape-1. `restore` refused a backup on the very nodes that it came from](tape-1-a-backup-did-not-fit-its-own-nodes.md)
+- [tape-2. `backup` failed, with a false reason, amid plain writes with large replies](tape-2-a-shortage-stopped-backups.md)
 - [tools-1. The systemd units killed every busy node and proxy](tools-1-the-units-killed-busy-nodes.md)
 - [tools-2. Losing a zone during `config set replicas 5` stopped groups](tools-2-four-voters-in-three-zones.md)
 - [tools-3. `restore` forgot `replicas`, so the new cluster refused every new key](tools-3-a-restore-forgot-replicas.md)
