@@ -106,7 +106,8 @@ var globEscaper = strings.NewReplacer(`\`, `\\`, `*`, `\*`, `?`, `\?`, `[`, `\[`
 
 // Changes yields the committed changes to a scope after cursor, once each and in the log's order, through elections and moves.
 // A page may be empty, and then only moves the cursor. It stops after [ErrTrimmed], an invalid scope or cursor, or the end of ctx.
-// After any other error it tries again from the same place, unless the loop ends.
+// After any other error it tries again from the same place, unless the loop ends. A [ServerError] with the code REFUSED says
+// that the changes may be at a silent replica alone. It repeats until that one returns or is replaced; to go on sooner, list again.
 func (c *Client) Changes(ctx context.Context, s Scope, cursor string) iter.Seq2[Page, error] {
 	const manyChanges, manyBytes = 100, 16 << 10
 	return func(yield func(Page, error) bool) {
@@ -150,12 +151,12 @@ func (c *Client) Follow(ctx context.Context, prefix string) iter.Seq[map[string]
 		panic("verdict: the prefix to follow is too long: " + prefix)
 	}
 	return func(yield func(map[string][]byte) bool) {
-		for c.followUntilTrimmed(ctx, prefix, yield) {
+		for c.listAndFollow(ctx, prefix, yield) {
 		}
 	}
 }
 
-func (c *Client) followUntilTrimmed(ctx context.Context, prefix string, yield func(map[string][]byte) bool) (trimmed bool) {
+func (c *Client) listAndFollow(ctx context.Context, prefix string, yield func(map[string][]byte) bool) (listAgain bool) {
 	m := liveMap{prefix, map[string][]byte{}, map[string]uint64{}}
 	var last Page
 	var err error
@@ -166,6 +167,10 @@ func (c *Client) followUntilTrimmed(ctx context.Context, prefix string, yield fu
 		return false
 	}
 	for last, err = range c.Changes(ctx, Scope{key: prefix}, last.Cursor) {
+		// The changes may be at a dead replica alone, and a map can do without them.
+		if reply, _ := errors.AsType[ServerError](err); reply.Code() == "REFUSED" || errors.Is(err, ErrTimeout) {
+			return true
+		}
 		m.apply(last)
 		if len(last.Changes) > 0 && !yield(m.values) {
 			return false

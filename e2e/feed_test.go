@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"maps"
 	"math/rand/v2"
 	"net"
@@ -115,6 +116,43 @@ func TestACursorOutlivesRestartsAndIsTrimmedOnceTooOld(t *testing.T) {
 	if reply := c.do("CHANGES", "{s}", cursor); !isError(reply, "TRIMMED") {
 		t.Errorf("a cursor that is 3 MB old gave %.80v", fmt.Sprint(reply))
 	}
+}
+
+func TestReadersGetPastADeadReplicaThatAloneHasTheirChanges(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, local.Config{Nodes: 3, Groups: 1})
+	c, keeper := dialLibrary(t, cluster, client.Options{Patient: true, Timeout: time.Minute}), cluster.Nodes()[2]
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	nextMap, stop := iter.Pull(c.Follow(ctx, "{s}"))
+	defer stop()
+	nextMap()
+	cursor, _ := dial(t, keeper.Addr).changesAfter("{s}", "$")
+	nextPage, stop := iter.Pull2(c.Changes(ctx, client.Tag("s"), fmt.Sprint(cursor)))
+	defer stop()
+	dial(t, keeper.Addr).served("SET", "{s}1", "sold")
+	for _, n := range cluster.Nodes()[:2] {
+		must(t, n.Stop(ctx))
+		must(t, n.Start())
+		must(t, cluster.WaitReady(ctx))
+	}
+	keeper.Pause()
+
+	var follower sync.WaitGroup
+	follower.Go(func() {
+		if seats, _ := nextMap(); string(seats["{s}1"]) != "sold" {
+			t.Errorf("Follow gave %q", seats)
+		}
+	})
+	if _, err, _ := nextPage(); !strings.HasPrefix(fmt.Sprint(err), "REFUSED the changes after this cursor") {
+		t.Errorf("Changes gave %v", err)
+	}
+	follower.Wait()
+	keeper.Resume()
+	eventually(t, "the cursor gives its change", func() bool {
+		page, _, _ := nextPage()
+		return len(page.Changes) == 1
+	})
 }
 
 func TestACursorFromBeforeARestoreIsTrimmed(t *testing.T) {

@@ -403,7 +403,7 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [history-3. A plain write that had waited in a cut undid a sale](history-3-a-write-that-waited-in-a-cut.md)
 - [history-4. A hold lasted seconds too long when leaders failed in turn](history-4-a-hold-outlived-its-time.md)
 - [history-6. One burst of large writes on narrow links stopped service](history-6-a-burst-on-narrow-links.md)
-- [history-7. `TRIMMED` for changes that were still kept](history-7-trimmed-for-changes-that-were-kept.md) **open**
+- [history-7. `TRIMMED` for changes that were still kept](history-7-trimmed-for-changes-that-were-kept.md)
 - [history-8 (K7). go-redis repeated a pipeline that was served slowly](history-8-a-slow-pipeline-ran-twice.md)
 - [history-9: verdicts waited behind scripts](history-9-verdicts-waited-behind-scripts.md) **open**
 - [history-10: the proxy said `unknown cut-off` without a fault](history-10-unknown-without-a-fault.md)

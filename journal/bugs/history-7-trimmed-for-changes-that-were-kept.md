@@ -1,23 +1,31 @@
 # history-7. `TRIMMED` for changes that were still kept
 
-**Mended for a silence of up to 10 s.** For a longer one, no fix exists while the feed is kept only in memory.
-
 **Who found it.** A model that checked recorded requests against the promises.
 
 **How it showed.** Two nodes of three restarted in turn, and the third was paused for 0.6 s. A reader got `TRIMMED` for a cursor whose changes the same node gave 2.5 s later.
 
 **Cause.** A replica asks the other members for changes that it lacks, and took one timeout of silence for "I have none". A member that was merely behind the asker said so itself.
+The same search had two more ways to give up too soon, found by reading. It counted its way through the list of members, and so skipped one if that list shrank. And after a snapshot it went by what the members had said before.
 
-**Fix.** Silence is no answer: the replica asks again, for up to 50 election timeouts. A member that is behind keeps silent until it has caught up.
-A `CHANGES` that has waited 5 s for this gets `REFUSED`. It used to get an empty page, which looks like being up to date.
+**Fix.** Changes are gone only if, in one round, every member says that it has none. Silence is no answer, however long it lasts, and a member that is behind keeps silent.
+A `CHANGES` that has waited 5 s gets a `REFUSED` that says why, and what to do. It ends when the member returns, even empty, or is replaced.
 
-**Cost.** If a member is dead and the others lack the changes, `TRIMMED` comes about 10 s later.
+**The first fix, and its wrong proof.** It waited for 50 election timeouts, and argued that some bound must stay: a dead member looks like a paused one, and a reader must at some time list again.
+But only the reader knows how long it can wait, and it needs no false `TRIMMED` in order to list.
 
-**Why some bound must stay.** Take two runs in which only one replica has the changes, and falls silent. In the first it is dead, and in the second it returns at a time T. Until T, the other nodes and the reader see the same in both.
-A group serves with a minority dead, so in the first run the reader must at some time be told to list again, or its map stays stale for ever. Choose T later than that, and it is told the same in the second run.
-Another error code would change nothing: today's clients retry every other error for ever, and new ones would have to make the same choice. Copying the changes to each replica that restarts would make the case rarer, but the silence can begin before the copy.
-A feed that is stored with each snapshot, and travels with it, would end it. That needs a new format, adds up to `--feed-size` to the snapshots, and was not built. The needless `TRIMMED` costs a listing. It leaves no gap unannounced, and the cursor works again once the replica is back.
+| Reader | With a member that is dead for good |
+|---|---|
+| Go's `Follow` | It now lists again after that error, or a timeout. Before, it would have tried in silence for ever. |
+| `follow` in Python, Node and Java | They already list again when their timeout ends. |
+| Go's `Changes` | It yields the error each time. The client used to retry every `REFUSED` until its timeout, and then blamed a lost majority. |
+| `verdict changes` | It prints the error each time, and waits, since it is there to miss nothing. |
 
-**Tests.** TestAReplicaThatIsSilentOrBehindMayStillHaveTheChanges. TestAReaderDoesNotWaitForADeadReplicaForEver checks the bound.
+**Not chosen (argued).** A new error code would end the `follow` of the released packages. A feed that is stored with each snapshot needs a new format, and up to `--feed-size` more in them.
 
-**Expected to fail:** TestNoPauseOfAReplicaTrimsTheChangesThatItKeeps
+**Cost.** A `Follow` that was built with d0d74786 stays stale until the member returns or is replaced, or the feed has filled. An export of that group waits as long.
+
+**What is still called too old.** A replica whose own feed is full fetches nothing, though another may have had more room. That concerns only changes beyond the group's sure share.
+
+**Tests.** TestNoPauseOfAReplicaTrimsTheChangesThatItKeeps was expected to fail. It, TestAChangeOfMembersSkipsNoneOfThem and TestAReplicaAsksAgainAfterASnapshot fail without the fix.
+TestAReplicaThatIsSilentOrBehindMayStillHaveTheChanges has the first case, and TestReadersGetPastADeadReplicaThatAloneHasTheirChanges has real nodes.
+TestAReaderDoesNotWaitForADeadReplicaForEver demanded the false answer. TestAReaderWaitsForADeadReplicaOnlyUntilItIsReplaced has its scenario.

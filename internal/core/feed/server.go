@@ -1,7 +1,6 @@
 package feed
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/core/message"
@@ -17,24 +16,27 @@ type Server struct {
 	send func(cluster.NodeID, message.Body)
 	buf  []byte
 
-	lacking bool           // a reader has asked for what is below the floor
-	wanted  Position       // the earliest of those cursors
-	asked   cluster.NodeID // whose reply is awaited, or 0
-	askedAt time.Duration
-	misses  int           // how many members have had nothing older
-	resumes time.Duration // once all have had nothing, when they may be asked again
-	resting bool
-
-	silence     bool          // some member has not replied in this round
-	silentSince time.Duration // the end of the first of such rounds in a row, or 0
+	search
 
 	read      bool          // a reader has come since the last announcement
 	earliest  Position      // of those readers' cursors
 	announces time.Duration // when the next may be sent
 }
 
-// patience is for how many timeouts a silent member is expected back. Readers wait meanwhile, so it cannot be for ever.
-const patience = 50
+// A search goes round the members, for changes below the floor. They are gone only if, in one round, each member says that it has none.
+// Silence is no answer, however long it lasts: it ends when that member returns or is replaced.
+type search struct {
+	lacking bool     // a reader has asked for what is below the floor
+	wanted  Position // the earliest of those cursors
+
+	left    []cluster.NodeID // the rest of this round; nil before it
+	asked   bool             // the first of them has yet to reply
+	askedAt time.Duration
+	silence bool // some member has not replied in this round
+
+	resting bool          // all have had nothing
+	resumes time.Duration // when they may be asked again
+}
 
 // NewServer returns a Server for f.
 func NewServer(f *Feed, send func(cluster.NodeID, message.Body)) *Server {
@@ -79,38 +81,40 @@ func (s *Server) Announce(self cluster.NodeID, members cluster.Members, now, int
 	}
 }
 
-// Fetch asks a member for older changes, if a reader waits for some. Each member must reply within timeout.
-func (s *Server) Fetch(self cluster.NodeID, members cluster.Members, now, timeout time.Duration) {
-	s.resting = s.resting && now < s.resumes
-	if s.asked != 0 && now-s.askedAt >= timeout {
-		s.asked, s.misses, s.silence = 0, s.misses+1, true
-	}
-	s.lacking = s.lacking && s.wanted.Before(s.floor) && s.HasRoom()
-	if !s.lacking || s.asked != 0 {
-		return
-	}
-	for s.misses >= len(members.List) || members.List[s.misses].Node == self {
-		if s.misses < len(members.List) {
-			s.misses++
-		} else if !s.endRound(now, timeout) {
-			s.lacking, s.resting, s.resumes = false, true, now+5*timeout
-			return
-		}
-	}
-	s.asked, s.askedAt = members.List[s.misses].Node, now
-	s.send(s.asked, new(message.FeedRequest(s.floor)))
+// Restart is [Feed.Restart]. What the members have said of the old floor does not hold for the new one.
+func (s *Server) Restart(at Position) {
+	s.Feed.Restart(at)
+	s.search = search{}
 }
 
-// endRound reports whether to ask all members again. One that was silent may have the changes.
-func (s *Server) endRound(now, timeout time.Duration) (again bool) {
-	if s.silence {
-		s.silentSince = cmp.Or(s.silentSince, now)
-	} else {
-		s.silentSince = 0
+// Fetch asks a member for older changes, if a reader waits for some. Each member must reply within timeout.
+func (s *Server) Fetch(self cluster.NodeID, members cluster.Members, now, timeout time.Duration) {
+	if s.resting && now < s.resumes {
+		return
 	}
-	again = s.silence && now-s.silentSince < patience*timeout
-	s.misses, s.silence = 0, false
-	return again
+	if !s.lacking || !s.wanted.Before(s.floor) || !s.HasRoom() {
+		s.search = search{}
+		return
+	}
+	switch {
+	case s.left == nil:
+		s.left = make([]cluster.NodeID, 0, len(members.List))
+		for _, m := range members.List {
+			if m.Node != self {
+				s.left = append(s.left, m.Node)
+			}
+		}
+	case s.asked && now-s.askedAt < timeout:
+		return
+	case s.asked:
+		s.left, s.silence = s.left[1:], true
+	}
+	if len(s.left) == 0 { // after a silence, the reader's next try begins another round
+		s.search = search{resting: !s.silence, resumes: now + 5*timeout}
+		return
+	}
+	s.asked, s.askedAt = true, now
+	s.send(s.left[0], new(message.FeedRequest(s.floor)))
 }
 
 // Give answers another replica's request. One that has yet to catch up keeps silent, so that it is asked again.
@@ -133,8 +137,8 @@ func (s *Server) Take(sender cluster.NodeID, reply *message.FeedReply) {
 	case Position(reply.Before) != s.floor:
 	case from.Before(s.floor):
 		s.Prepend(from, reply.Changes)
-		s.asked, s.misses, s.silence, s.silentSince = 0, 0, false, 0
-	case sender == s.asked:
-		s.asked, s.misses = 0, s.misses+1
+		s.asked = false
+	case s.asked && sender == s.left[0]:
+		s.asked, s.left = false, s.left[1:]
 	}
 }

@@ -1,12 +1,12 @@
 package feed
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/core/kv"
 	"github.com/tallyhoe/verdict/internal/core/message"
-	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/effect"
@@ -92,17 +92,21 @@ func TestAReplicaThatIsSilentOrBehindMayStillHaveTheChanges(t *testing.T) {
 	}
 }
 
-func TestAReaderDoesNotWaitForADeadReplicaForEver(t *testing.T) {
-	for _, pause := range []int{1, 1000} {
-		g := newTrio()
-		g.paused = 3
-		s := g.await(5)
-		for tries := 0; s == Fetching && tries < 20; tries++ {
+func TestAReaderWaitsForADeadReplicaOnlyUntilItIsReplaced(t *testing.T) {
+	ends := map[string]func(*trio){
+		"removed":         func(g *trio) { g.members.List = g.members.List[:2] },
+		"started, empty,": func(g *trio) { g.restart(3, 2); g.paused = 0 },
+	}
+	for name, end := range ends {
+		for _, pause := range []int{0, 1, 1000} {
+			g := newTrio()
+			g.paused = 3
+			g.await(5)
 			g.run(pause)
-			s = g.await(5)
-		}
-		if s != Trimmed {
-			t.Errorf("with a try every %d timeouts, the status is %v", pause, s)
+			end(g)
+			if s := g.await(5); s != Trimmed {
+				t.Errorf("it was %s %d timeouts after a read, and the status is %v", name, pause, s)
+			}
 		}
 	}
 }
@@ -117,17 +121,36 @@ func TestACursorInUseOutlivesTheReplicaThatServedIt(t *testing.T) {
 	}
 }
 
-// No server can pass both this and TestAReaderDoesNotWaitForADeadReplicaForEver.
 func TestNoPauseOfAReplicaTrimsTheChangesThatItKeeps(t *testing.T) {
-	open := mark.OpenBug(t, "history-7", "still has them")
 	g := newTrio()
 	g.restart(1, 3)
 	g.paused = 3
-	during := g.await(10 * patience)
+	during := g.await(500)
 	g.paused = 0
 	g.servers[3].Reach(After(3))
 	g.run(10)
-	if after := g.await(20); during == Trimmed && after == Complete {
-		open.Error("the changes were called trimmed, and a replica still has them")
+	if after := g.await(20); during != Fetching || after != Complete {
+		t.Errorf("the status is %v during the pause, and %v after it", during, after)
+	}
+}
+
+func TestAChangeOfMembersSkipsNoneOfThem(t *testing.T) {
+	g := newTrio()
+	g.read(1)
+	g.servers[1].Fetch(1, g.members, g.now, time.Second) // asks the second
+	g.members.List = slices.Delete(g.members.List, 1, 2)
+	if s := g.await(20); s != Complete {
+		t.Errorf("the status is %v", s)
+	}
+}
+
+func TestAReplicaAsksAgainAfterASnapshot(t *testing.T) {
+	g := newTrio()
+	g.servers[1].want(After(0)) // which none has
+	g.run(3)
+	g.servers[3].Reach(After(3))
+	g.servers[1].Restart(After(3))
+	if s := g.await(20); s != Complete {
+		t.Errorf("the status is %v", s)
 	}
 }

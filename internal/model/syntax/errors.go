@@ -21,6 +21,9 @@ const (
 	ErrValueTooLarge Failure = "ERR value too large: the limit is 1 MiB"
 )
 
+// Unfetched begins the error of a CHANGES that has waited in vain for a replica. Unlike other refusals, it is not the node's fault.
+const Unfetched = "REFUSED the changes after this cursor"
+
 // Failf formats a Failure.
 func Failf(format string, args ...any) error { return Failure(fmt.Sprintf(format, args...)) }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/outcome"
+	"github.com/tallyhoe/verdict/internal/model/syntax"
 )
 
 // A Report is what became of a request. A read that was served is Committed.
@@ -92,9 +93,9 @@ const (
 	Answered
 )
 
-// rejects reports whether e is the command's own fault, so that any node would repeat it.
+// rejects reports whether e is due to the command and not the node, so that any node would repeat it.
 func (e ServerError) rejects() bool {
-	return slices.Contains([]string{"ERR", "CROSSSLOT", "NOAUTH", "NOPERM", "WRONGTYPE", "TRIMMED"}, e.Code())
+	return slices.Contains([]string{"ERR", "CROSSSLOT", "NOAUTH", "NOPERM", "WRONGTYPE", "TRIMMED"}, e.Code()) || strings.HasPrefix(string(e), syntax.Unfetched)
 }
 
 // Rejected reports whether the request ended because a node would not take the command. Err is then that node's error.

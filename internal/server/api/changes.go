@@ -16,6 +16,7 @@ import (
 
 const (
 	errTrimmed    failure = "TRIMMED the changes after this cursor are no longer kept; list the keys again with SCANV"
+	errUnfetched  failure = syntax.Unfetched + " are not here, and a replica that may have them has not given them yet; try again, or list the keys again. If a node is down for good, replace it"
 	errFeedCursor failure = "ERR invalid cursor; give $, or a feed cursor that SCANV or CHANGES has returned for this key's group"
 
 	maxChanges = 10_000 // in one page
@@ -159,7 +160,7 @@ func (f *follower) run() (page feed.Page, served bool) {
 		if f.block > 0 && served && page.Valid() && page.Status() == feed.Complete {
 			f.server.tails.start(f.server, f.group, page.Next())
 		}
-		if !served || isAnswer(page) || !time.Now().Before(end) || f.mustEnd() {
+		if !served || isAnswer(page) || page.Status() == feed.Fetching || !time.Now().Before(end) || f.mustEnd() {
 			return page, served
 		}
 	}
@@ -178,7 +179,7 @@ func (f *follower) readReplica() (page feed.Page, served bool) {
 		}
 		f.moveTo(page.Next())
 		if page.Status() == feed.Complete || time.Since(began) > fetchTimeout || f.mustEnd() {
-			return page, page.Status() != feed.Fetching // an empty page would say that the reader has missed nothing
+			return page, true
 		}
 		if page.Status() == feed.Fetching {
 			time.Sleep(tailInterval)
@@ -209,6 +210,9 @@ func (f *follower) form(dst []byte, k *call) []byte {
 	page := feed.Page(r.Items.First().Value)
 	if !page.Valid() || page.Status() == feed.Trimmed {
 		return appendFailure(dst, errTrimmed)
+	}
+	if page.Status() == feed.Fetching { // an empty page would say that the reader has missed nothing
+		return appendFailure(dst, errUnfetched)
 	}
 	count := 0
 	for range page.Changes().All() {
