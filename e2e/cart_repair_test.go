@@ -32,8 +32,11 @@ func (c tornCart) parts() ([]string, string) {
 
 func (c tornCart) wasSold() bool { return c.kept[0] == 2 || slices.Contains(c.kept[1:], 3) }
 
-// isHalfSold reports whether c was sold, and a part has lost even its lock.
-func (c tornCart) isHalfSold() bool { return c.wasSold() && slices.Min(c.kept[1:]) < 2 }
+// isHalfSold reports whether c was sold, and a part has lost even its hold. Or only its lock, but no seat is left that would show a refund.
+func (c tornCart) isHalfSold() bool {
+	least := slices.Min(c.kept[1:])
+	return c.wasSold() && (least == 0 || least == 1 && c.kept[1] < 2 && c.kept[3] < 2)
+}
 
 func (c tornCart) canBeMended() bool { return !c.isHalfSold() }
 
@@ -274,6 +277,27 @@ func TestARepairNamesARefundedCartThatIsOpenAgain(t *testing.T) {
 	expectTorn(c, cart)
 	same(t, c.served("EXISTS", "{carts:3}:open:"+cart.name), 0)
 	same(t, c.served("GET", last), "lock:"+cart.name)
+}
+
+func TestARepairSellsAPartThatIsStillHeld(t *testing.T) {
+	t.Parallel()
+	o := operate(t, local.Config{Nodes: 1, Groups: 4})
+	c := dial(t, o.Node("n1").Addr)
+	for _, cart := range []string{"paid", "refunded", "lapsed"} {
+		a, b := "{"+cart+":a}", "{"+cart+":b}"
+		servedTogether(c, [][]any{{"SET", a + ":1", cart}, {"RESERVE", b, cart, 2, "PX", 600000, "LIMIT", 3}, {"SET", b + ":1", cart, "EX", 600}})
+		step := cartSteps(c, [][]any{{"{carts:3}", "open", cart, a + ":1", "seat", b, 2, b + ":1", "seat"}})[0].([]any)
+		for _, step[1] = range []any{"lock", "sold"} {
+			cartSteps(c, [][]any{step})
+		}
+	}
+	servedTogether(c, [][]any{{"DEL", "{refunded:a}:1"}, {"SET", "{lapsed:b}:1", "bob"}})
+	o.refuses("2 of the carts may be half sold", "repair-carts")
+	for cart, want := range map[string]string{"paid": "[sold:paid [3 2 0]]", "refunded": "[refunded [3 0 2]]", "lapsed": "[bob [3 0 2]]"} {
+		b := "{" + cart + ":b}"
+		same(t, fmt.Sprint(servedTogether(c, [][]any{{"GET", b + ":1"}, {"POOL", b}})), want)
+	}
+	same(t, c.served("TTL", "{paid:b}:1"), -1)
 }
 
 func TestARepairBringsBackASoldCartsRecord(t *testing.T) {
