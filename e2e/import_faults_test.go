@@ -101,6 +101,19 @@ func TestAnImportFailsIfRedisEvictsMeanwhile(t *testing.T) {
 	same(t, strings.Contains(fmt.Sprint(err), "has evicted keys"), true)
 }
 
+// If the import's own connection evicts a large key, that leaves room, and nothing but the count shows it.
+func TestAnImportFailsIfItsConnectionMayHaveEvictedKeys(t *testing.T) {
+	t.Parallel()
+	addr, c := stockRedis(t, 3, 6<<20)
+	limitRedis(c, "allkeys-random", -1<<20)
+	eventually(t, "Redis evicts", func() bool { return c.do("DBSIZE").(int64) < 3 })
+	_, err := scanRedis(t, addr, func(int) {})
+	same(t, strings.Contains(fmt.Sprint(err), "perhaps some for this connection"), true)
+	c.expect("OK", "CONFIG", "SET", "maxmemory-policy", "noeviction")
+	_, err = scanRedis(t, addr, func(int) {})
+	must(t, err)
+}
+
 func TestAFullRedisIsImported(t *testing.T) {
 	t.Parallel()
 	addr, c := stockRedis(t, 2000, 10_000)

@@ -33,7 +33,7 @@ func init() {
 that changes meanwhile is copied as it was at some moment. Redis is only read.
 
 The exit status is 0 only if every key was copied. The import fails if its connection breaks, or if
-Redis is a replica, evicts keys, or is so full that reading could make it evict some.
+Redis is a replica, has been evicting keys, or is so full that reading could make it evict some.
 
 Each key that Verdict cannot hold is listed with the reason, and makes the exit status 1.
 A key that Verdict has already is kept, so the command can be run again after a failure.`,

@@ -100,6 +100,8 @@ func (s *source) check(ctx context.Context) error {
 		return s.unfit("is another process than at the start; import again")
 	case info["evicted_keys"] != s.first["evicted_keys"]:
 		return s.unfit("has evicted keys meanwhile, which may be in neither store; %s", stopEvicting)
+	case evicts && number("evicted_keys") > 0: // it evicts before it answers, and does not say when
+		return s.unfit("has evicted %d keys so far, perhaps some for this connection; to copy the rest, %s", number("evicted_keys"), stopEvicting)
 	case evicts && number("maxmemory")-number("used_memory")+number("mem_not_counted_for_evict") < leastRoom:
 		return s.unfit("is so full that reading could make it evict keys; %s", stopEvicting)
 	}
