@@ -3,9 +3,10 @@ package e2e
 import (
 	"bytes"
 	"context"
-	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -47,10 +48,8 @@ func TestABackupInMidSaleTearsNoCart(t *testing.T) {
 	eventually(t, "the sale is under way", func() bool { return sold.Load() >= 8 })
 	var path string
 	eventually(t, "a backup is of one instant", func() bool { // on a starved machine, the first may say that it is not
-		var h backup.Header
 		path = filepath.Join(t.TempDir(), "backup")
-		must(t, json.Unmarshal(o.run("backup", "--json", path), &h))
-		return h.Apart == ""
+		return !o.backupIsApart(path)
 	})
 	stop()
 	buyers.Wait()
@@ -82,6 +81,17 @@ func TestABackupInMidSaleTearsNoCart(t *testing.T) {
 		}
 	}
 	same(t, whole >= 8, true)
+}
+
+// backupIsApart runs backup, and reports whether its status says that the file is whole, but of different instants.
+func (o operator) backupIsApart(args ...string) bool {
+	o.t.Helper()
+	_, err := o.Run(bounded(o.t), "backup", args...)
+	if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.ExitCode() == 3 {
+		return true
+	}
+	must(o.t, err)
+	return false
 }
 
 // askFirst sends an administrative verb to the first node.
@@ -123,6 +133,7 @@ func countersBackedUp(o operator, meddle func(ask backup.Ask)) (h backup.Header,
 	same(t, meddled, true)
 	path := filepath.Join(t.TempDir(), "backup")
 	must(t, os.WriteFile(path, file.Bytes(), 0o600))
+	same(t, o.backupIsApart("--verify", path), h.Apart != "")
 	o.Close()
 	restored := operate(t, local.Config{Nodes: 1, Groups: groups, Backup: path})
 	for g := range cluster.GroupID(groups) {

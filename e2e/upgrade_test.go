@@ -203,7 +203,7 @@ func TestBackupsCrossARollingUpgradeBothWays(t *testing.T) {
 	o.roll(binary(t), o.Nodes()[:2]...)
 	for _, release := range []string{earlier, binary(t)} {
 		path := filepath.Join(t.TempDir(), "backup")
-		o.run("backup", path)
+		same(t, o.backupIsApart(path), true)
 		o.Close()
 		o = operate(t, local.Config{Nodes: 1, Backup: path, NodeBinary: release})
 		c := dial(t, o.Addrs()[0])

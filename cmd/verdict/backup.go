@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -17,6 +18,9 @@ import (
 	"github.com/tallyhoe/verdict/internal/server/backup"
 )
 
+// exitApart is for a backup that can be restored, but is not of one instant.
+const exitApart exitCode = 3
+
 func init() {
 	cmd := &cobra.Command{
 		Use:   "backup FILE",
@@ -25,6 +29,10 @@ func init() {
 All groups are copied as they were at one instant, with every write that was acknowledged
 before the backup began. The command must be able to reach every node's client port.
 With - for FILE it writes to standard output, or verifies standard input.
+
+The exit status is 3 if FILE is whole, but its groups are from different instants. Its
+restore can then have half-sold carts. Keep it until another backup exits with 0.
+--verify gives the status with which FILE was made.
 
 --salvage is the last resort for a cluster that has lost the majority of its placement
 group. IT ENDS THE CLUSTER FOR GOOD, so that 'verdict restore' can found its successor.
@@ -74,24 +82,26 @@ are changed or deleted. After any failure, run it again.`,
 		apart := s.Apart
 		if err == nil && path != "-" && !*verify {
 			s, err = summaryOf(path)
-			s.Apart = apart
+			s.Apart = cmp.Or(apart, s.Apart)
 		}
 		if err != nil {
 			return err
 		}
-		if !*verify && !*salvage {
+		var status error
+		if s.Apart != "" {
+			status = exitApart
+			defer fmt.Fprintf(cmd.ErrOrStderr(), "verdict: THE GROUPS ARE FROM DIFFERENT INSTANTS, which can tear carts; keep this backup only until you have another (%s)\n", s.Apart)
+		} else if !*verify && !*salvage {
 			noteBackup(cmd, *r, server.BackedUp{Cluster: s.Cluster, Took: time.Since(began)})
 		}
 		if r.json {
-			return printJSON(out, s)
+			s.Cut = nil
+			return cmp.Or(printJSON(out, s), status)
 		}
 		fmt.Fprintf(out, "%s is whole: %d groups of cluster %s, %s, with %s\n",
 			path, s.Groups, s.Cluster, humanize.IBytes(uint64(s.Bytes)), contentsOf(s.Header))
 		printLosses(out, s.Header)
-		if s.Apart != "" {
-			fmt.Fprintf(out, "ITS GROUPS ARE FROM DIFFERENT INSTANTS, which can tear carts, so take another if you can (%s).\n", s.Apart)
-		}
-		return nil
+		return status
 	}
 	root.AddCommand(cmd)
 }

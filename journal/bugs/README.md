@@ -421,6 +421,7 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [instant-6. Starved nodes found no instant for a backup](instant-6-starved-nodes-found-no-cut.md)
 - [java-1. A large write from the Java example had no timeout](java-1-a-large-write-had-no-timeout.md)
 - [instant-7. A backup's pause made a new leader's verdicts late](instant-7-a-backup-paused-a-new-leader.md)
+- [instant-7. A backup of different instants exited with 0](instant-7-a-backup-of-different-instants-exited-with-0.md)
 - [K1. The originals of three moved folders served at once, without a committed write](K1-three-moved-folders-served-at-once.md)
 - [K9. A deposed leader said `no-room` of a committed ID](K9-a-deposed-leader-said-no-room.md)
 - [K12. `DBSIZE` was wrong in two old libraries](K12-dbsize-in-two-old-libraries.md)

@@ -8,7 +8,7 @@
 
 **Fix.** Each attempt that it was too short for doubles it, up to four timeouts. It still ends as soon as all leaders have answered. A backup that found no instant says so in its header, and so does `--verify`.
 
-**Not changed.** Such a backup exits with 0, and counts for the alert. It keeps all that backups of d0d74786 promised, and a job that discards a failed one would be left with none.
+Such a backup [at first still exited with 0](instant-7-a-backup-of-different-instants-exited-with-0.md).
 
 **Cost.** Where nodes are that slow, writes wait for the slowest leader, up to five times. If the asking node dies just then, they wait out the pause.
 

@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -11,8 +12,10 @@ import (
 	"github.com/tallyhoe/verdict/internal/sys/sleep"
 )
 
-// keepEvery is how often the nodes are told that the backup goes on.
-const keepEvery = 2 * time.Second
+const (
+	keepEvery  = 2 * time.Second // how often the nodes are told that the backup goes on
+	cutRetries = 2               // after the node that the operator chose has found no cut
+)
 
 // findCut has the nodes keep all groups as they are at one instant, until end is called. copied counts the groups that are done.
 func (t *taker) findCut(ctx context.Context, copied *atomic.Int32) (end func()) {
@@ -24,7 +27,7 @@ func (t *taker) findCut(ctx context.Context, copied *atomic.Int32) (end func()) 
 		t.noteApart("the upgrade is not finalized")
 		return func() {}
 	}
-	if err := t.ask(ctx, "", "backup-cut", server.CutRequest{Cluster: status.Cluster}, &t.cut); err != nil {
+	if err := t.askForCut(ctx, status); err != nil {
 		t.noteApart(err.Error())
 	}
 	keep := func(ctx context.Context, addr string) error {
@@ -45,6 +48,20 @@ func (t *taker) findCut(ctx context.Context, copied *atomic.Int32) (end func()) 
 		copied.Store(int32(len(status.Groups)))
 		_ = keep(ctx, "") // or the nodes soon give up by themselves
 	}
+}
+
+// askForCut turns to other nodes after the first, which may not reach every leader, or may die.
+func (t *taker) askForCut(ctx context.Context, status *server.Status) error {
+	req := server.CutRequest{Cluster: status.Cluster}
+	err := t.ask(ctx, "", "backup-cut", req, &t.cut)
+	up := slices.DeleteFunc(slices.Clone(status.Nodes), func(n server.NodeStatus) bool { return !n.Up })
+	order := rand.Perm(len(up))
+	for i := 0; err != nil && i < cutRetries && len(up) > 0; i++ {
+		if t.ask(ctx, up[order[i%len(up)]].Addr, "backup-cut", req, &t.cut) == nil {
+			return nil
+		}
+	}
+	return err
 }
 
 func (t *taker) whyApart() string {

@@ -55,3 +55,15 @@ func TestAFileSaysThatNoCutWasFound(t *testing.T) {
 		t.Errorf("the file says %q", f.Apart)
 	}
 }
+
+func TestAnotherNodeFindsTheCutIfTheFirstCannot(t *testing.T) {
+	ask := withCuts(func(addr string) error {
+		if addr != "n2" {
+			return errors.New("some group has no leader that this node can reach")
+		}
+		return nil
+	})
+	if h, err := TakeStream(t.Context(), ask, io.Discard, func(int, int) {}); err != nil || h.Apart != "" {
+		t.Errorf("the backup says %q (%v)", h.Apart, err)
+	}
+}

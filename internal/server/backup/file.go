@@ -18,6 +18,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/core/disk"
 	"github.com/tallyhoe/verdict/internal/core/placement"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/node"
 	"github.com/tallyhoe/verdict/internal/server"
 	"github.com/tallyhoe/verdict/internal/storage/snapshot"
 )
@@ -35,7 +36,9 @@ type Header struct {
 	server.Layout
 
 	// Apart says why the groups are from different instants. The file has it only if that was known before the first was copied.
-	Apart string `json:"apart,omitempty"`
+	// Otherwise a reader notices that some group is not at its entry in Cut.
+	Apart string     `json:"apart,omitempty"`
+	Cut   node.Tails `json:"cut,omitempty"`
 
 	// Only a salvage sets these.
 	Lost []placement.LostGroup `json:"lost,omitempty"`

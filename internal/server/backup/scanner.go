@@ -88,6 +88,9 @@ func (s *scanner) snapshot(g cluster.GroupID, w io.Writer, use func(chunk []byte
 	if r.Meta.Replica != s.Tie {
 		return errors.New("it belongs to another backup")
 	}
+	if at, ok := s.Cut[g]; ok && at.Index != r.Meta.Index && s.Apart == "" {
+		s.Apart = fmt.Sprintf("group %d was copied later", g)
+	}
 	for {
 		chunk, err := r.Next()
 		if err == io.EOF {

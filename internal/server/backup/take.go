@@ -70,7 +70,7 @@ func takeInto(ctx context.Context, ask Ask, out io.Writer, newSpool func() (spoo
 	t, copied := newTaker(ask, status, newSpool), new(atomic.Int32)
 	t.tie = h.Tie
 	defer t.findCut(ctx, copied)()
-	h.Apart = t.whyApart()
+	h.Apart, h.Cut = t.whyApart(), t.cut
 	if err := writeHeader(out, h); err != nil {
 		return h, err
 	}
