@@ -269,3 +269,30 @@ func TestALargeWriteFromJavaEndsThoughTheProxyReadsNothing(t *testing.T) {
 		t.Errorf("want unknown within a minute, and got %q", answer)
 	}
 }
+
+// With FAILFAST, not-applied speaks only for its own attempt. Here the first has committed.
+func TestThePackagesDoNotVouchForAWriteThatTheyResend(t *testing.T) {
+	t.Parallel()
+	var seen sync.Map
+	url := fakeProxy(t, func(words []any) string {
+		reply := "*7 +committed :0 :1 :2 :0 :1 :1 "
+		if _, again := seen.LoadOrStore(words[1], true); !again {
+			reply = "*2 +unknown +cut-off "
+		} else if strings.Contains(strings.ToUpper(fmt.Sprint(words[:len(words)-1])), "FAILFAST") {
+			reply = "*3 +not-applied +no-leader :0 "
+		} else if words[len(words)-1] != "failfast" {
+			reply = "-ERR "
+		}
+		return strings.ReplaceAll(reply, " ", "\r\n")
+	})
+	for name, program := range driverPrograms {
+		t.Run(name, func(t *testing.T) {
+			d := startDriver(t, append(program(t), url, "60000", cartScriptPath))
+			for _, options := range []string{"FAILFAST", "since 1 failfast"} {
+				if got, want := d("write - "+options+" DEL failfast"), d("write - DEL failfast"); got != want {
+					t.Errorf("with %s: got %q, want %q", options, got, want)
+				}
+			}
+		})
+	}
+}

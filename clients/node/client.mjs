@@ -64,7 +64,7 @@ export class Verdict {
     const deadline = this.#proxy.deadline();
     for (;;) {
       const used = id || newId();
-      const outcome = await this.#settle(used, "REQ", [used, ...command], deadline, !id);
+      const outcome = await this.#settle(used, "REQ", [used, ...resendable(command)], deadline, !id);
       // A write that waits too long is cancelled. An ID that nobody has stored can be replaced.
       if (id || outcome.status !== "not-applied" || outcome.reason !== "cancelled" || performance.now() >= deadline) return outcome;
     }
@@ -328,13 +328,22 @@ function ifHeld(seats, token, verb, ...args) {
 }
 
 /**
+ * Drops FAILFAST, with which a resend could be called not applied though an earlier attempt has committed.
+ * @param {(string | number)[]} write @returns {(string | number)[]}
+ */
+function resendable(write) {
+  const option = String(write[0]).toUpperCase();
+  if (option === "SINCE") return [...write.slice(0, 2), ...resendable(write.slice(2))];
+  return option === "FAILFAST" ? resendable(write.slice(1)) : write;
+}
+
+/**
  * Tells whether a write's condition held. Most say null or 0 if it did not, but a few give the old value.
  * @param {(string | number)[]} write @param {any} result @returns {boolean}
  */
 function won(write, result) {
   const name = String(write[0]).toUpperCase();
-  if (name === "FAILFAST") return won(write.slice(1), result);
-  if (name === "SINCE" || name === "TERM") return won(write.slice(2), result);
+  if (name === "SINCE") return won(write.slice(2), result);
   if (name === "INCREX") return String(result[1]) !== "0";
   let held = true, givesOld = name === "GETSET";
   for (let i = 3; name === "SET" && i < write.length; i++) {

@@ -51,7 +51,14 @@ final class Verdict {
 
     /** Makes any write, which takes effect at most once for its ID. */
     Outcome write(String id, List<?> command) {
-        return settle(id, join(List.of("REQ", id), command));
+        return settle(id, join(List.of("REQ", id), resendable(command)));
+    }
+
+    /** Drops FAILFAST, with which a resend could be called not applied though an earlier attempt has committed. */
+    private static List<?> resendable(List<?> write) {
+        String option = write.size() < 2 ? "" : write.get(0).toString();
+        if (option.equalsIgnoreCase("SINCE")) return join(write.subList(0, 2), resendable(write.subList(2, write.size())));
+        return option.equalsIgnoreCase("FAILFAST") ? resendable(write.subList(1, write.size())) : write;
     }
 
     /** Makes the ID of a write to key void, unless that has committed. */
@@ -197,8 +204,7 @@ final class Verdict {
     private static boolean won(List<?> write, Object result) {
         if (result instanceof Connection.ErrorReply) return false;
         var words = write.stream().map(word -> word.toString().toUpperCase(Locale.ROOT)).toList();
-        if (words.get(0).equals("FAILFAST")) return won(write.subList(1, write.size()), result);
-        if (words.get(0).equals("SINCE") || words.get(0).equals("TERM")) return won(write.subList(2, write.size()), result);
+        if (words.get(0).equals("SINCE")) return won(write.subList(2, write.size()), result);
         if (words.get(0).equals("INCREX")) return !((List<?>) result).get(1).toString().equals("0");
         boolean held = true, givesOld = words.get(0).equals("GETSET");
         for (int i = 3; words.get(0).equals("SET") && i < words.size(); i++) {

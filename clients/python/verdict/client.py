@@ -25,6 +25,14 @@ def _if_held(seats: Sequence[str], token: str, verb: str, *args: Word) -> list[W
     return ["TXN", *tests, "THEN", *(word for seat in seats for word in (verb, seat, *args))]
 
 
+def _resendable(write: Sequence[Word]) -> Sequence[Word]:
+    """Drops FAILFAST, with which a resend could be called not applied though an earlier attempt has committed."""
+    option = write[0].upper() if write and isinstance(write[0], (str, bytes)) else None
+    if option in ("SINCE", b"SINCE"):
+        return [*write[:2], *_resendable(write[2:])]
+    return _resendable(write[1:]) if option in ("FAILFAST", b"FAILFAST") else write
+
+
 class Verdict:
     """A client of `verdict proxy`, which all threads of a process may share.
 
@@ -45,7 +53,7 @@ class Verdict:
         deadline = self._proxy.deadline()
         while True:
             used = id or new_id()
-            outcome = self._proxy.settle(used, "REQ", used, *command, deadline=deadline, fresh=not id)
+            outcome = self._proxy.settle(used, "REQ", used, *_resendable(command), deadline=deadline, fresh=not id)
             # A write that waits too long is cancelled. An ID that nobody has stored can be replaced.
             if id or not (isinstance(outcome, NotApplied) and outcome.reason == "cancelled") or time.monotonic() >= deadline:
                 return outcome

@@ -135,8 +135,8 @@ def _won(write: tuple[Word, ...], result: Any) -> bool:
     """Tells whether a write's condition held. Most say null or 0 if it did not, but a few give the old value."""
     words = (word.decode(errors="surrogateescape") if isinstance(word, bytes) else str(word) for word in write)
     name = next(words).upper()
-    if name in ("SINCE", "FAILFAST", "TERM"):
-        return _won(write[1 if name == "FAILFAST" else 2:], result)
+    if name == "SINCE":
+        return _won(write[2:], result)
     if name == "INCREX":
         return result[1] not in (0, "0")
     held, gives_old = True, name == "GETSET"
