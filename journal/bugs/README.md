@@ -359,6 +359,7 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [doors-4. `changes` and `user` hung under flock(1)](doors-4-tools-hung-under-flock.md)
 - [edge-2. The packages retried a cancelled write without end](edge-2-the-packages-retried-without-end.md)
 - [edge-4. The packages said `unknown` of writes that the proxy had never sent](edge-4-unknown-for-writes-that-were-never-sent.md)
+- [edge-8. The fetch of a large reply had a timeout of its own](edge-8-a-fetch-had-its-own-timeout.md)
 - [The packages resent a write with `FAILFAST`](edge-lead-the-packages-resent-failfast.md)
 - [encore-1. A handover refuses short scripts in a long pipeline](encore-1-a-handover-refuses-short-scripts.md) **open**
 - [F20. A test waited for a node that was no longer the controller](F20-a-test-waited-for-a-former-controller.md)

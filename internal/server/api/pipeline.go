@@ -52,6 +52,7 @@ type pipeline struct {
 
 	came         time.Duration // the date of the input that is being executed
 	readAt       time.Duration // when that was read
+	fetchFailed  time.Duration // when a fetch last brought no response
 	blockedUntil time.Duration // the client has asked to wait until then, so no timeout counts from earlier
 	mayHaveLeft  bool          // a wait since its last plain write may hide a hang-up
 	left         bool          // one did
@@ -218,6 +219,9 @@ func (p *pipeline) headIsTruncated() bool {
 func (p *pipeline) collect(k *call) {
 	if k.state == fetching {
 		k.state, k.incomplete = ready, false
+		if k.canComplete() {
+			p.fetchFailed = p.now
+		}
 		if !k.queued {
 			p.fetchingAside -= k.fetched
 			p.emit(k)
@@ -239,7 +243,7 @@ func (p *pipeline) collect(k *call) {
 	if k.overcommitted > 0 {
 		p.endOvercommit(k)
 	}
-	k.state, k.incomplete = answered, k.canComplete()
+	k.state, k.incomplete, k.used = answered, k.canComplete(), k.waited()
 	if k.incomplete && k.lacking == nil {
 		k.lacking = p.lacking.PushBack(k)
 	}

@@ -3,6 +3,7 @@ package api
 import (
 	"iter"
 	"strings"
+	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/request"
@@ -129,11 +130,22 @@ func (p *pipeline) fetch(k *call, size int64) (started bool) {
 		if r := &k.reqs[i]; wanted && r.LacksResponse() {
 			p.guess.learn(int(r.Outcome.Result.N))
 			all.left.Add(1)
-			p.batch = append(p.batch, request.Fetch(r, fetcher{r, all}))
+			fetch := request.Fetch(r, fetcher{r, all})
+			fetch.Waited = k.waitedToFetch()
+			p.batch = append(p.batch, fetch)
 		}
 	}
 	all.Finished(nil)
 	return true
+}
+
+// waitedToFetch returns how much of a proxy's timeout is gone when k's fetch begins. A wait for room does not count, since a
+// client that reads slowly is still owed its replies. But it does behind a fetch that has failed, or their timeouts would add up.
+func (k *call) waitedToFetch() time.Duration {
+	if k.pipeline.fetchFailed > k.came {
+		return k.waited()
+	}
+	return k.used
 }
 
 // A fetcher owns the fetch of one request's response.

@@ -77,6 +77,9 @@ func (l *line) sendNext(now time.Duration) {
 	if l.purge != nil { // it leaves no write in doubt, so it needs no grace
 		b.deadline = b.reqs[0].Came + b.up.longest()
 	}
+	if isFetch(b.reqs[0]) {
+		b.deadline = b.up.fetchDeadline(b.reqs[0].Came, now)
+	}
 	if recall {
 		b.recall()
 		return

@@ -37,3 +37,12 @@ func scriptIsOverdue(w command.Write, since, timeout time.Duration) bool {
 func isScript(w command.Write) bool {
 	return w.Kind() == command.General && syntax.Numbered(w.Call().Number()).IsScript()
 }
+
+// isFetch reports whether r asks for the response of a write that has committed.
+func isFetch(r *request.Request) bool { return r.Kind == request.Fate && r.LacksResponse() }
+
+// fetchDeadline returns when a fetch must end, if its write came at that time. Unlike a command, it
+// is tried however late it is, since its client cannot send the write again for the reply.
+func (up *upstream) fetchDeadline(came, now time.Duration) time.Duration {
+	return max(came+up.longest(), now+up.timeout/16)
+}
