@@ -47,6 +47,11 @@ func (j *judge) orderByTokens(calls []*record.Call, writes []*write) []*write {
 		order = append(order, w)
 		executions[w]++
 	}
+	by := calls[final].Done
+	for _, w := range slices.Backward(order) {
+		by = min(by, w.loggedBy)
+		w.loggedBy = by
+	}
 	for _, w := range writes {
 		j.checkEffect(w, executions[w] > 0)
 		j.expect("at-most-once", executions[w] <= 1, "a write was executed twice", w.calls...)

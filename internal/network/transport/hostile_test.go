@@ -299,8 +299,19 @@ func TestBytesThatNeverArriveDoNotCountAsDelivered(t *testing.T) {
 		}
 	}
 
-	a, b := pair(t, Config{})
-	b.Close()
+	// Another test's node may take a port that has been freed. That of a connection stays taken, and refuses dials too.
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer l.Close()
+	down, err := net.Dial("tcp", l.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer down.Close()
+	a := start(t, 1, Config{})
+	a.SetPeers(map[cluster.NodeID]string{2: down.LocalAddr().String()})
 	a.Send(2, Data, make([]byte, 1<<20))
 	for deadline := time.Now().Add(testTimeout); ; time.Sleep(time.Millisecond) {
 		if taken, waiting := a.Undelivered(2); int(taken) > waiting {
