@@ -19,6 +19,11 @@ const orderedKey = "the-ordered-key"
 
 func TestPipelineAtFollowerKeepsItsOrder(t *testing.T) {
 	t.Parallel()
+	same(t, slices.Min(pipelineAtFollower(t)), 0)
+}
+
+// pipelineAtFollower returns how many writes each of its failovers has made late.
+func pipelineAtFollower(t *testing.T) []int {
 	thieves := map[*local.Node]*forwardThief{}
 	c := startCluster(t, local.Config{Groups: 1, ElectionTimeout: time.Second,
 		Advertise: func(n *local.Node) (addr, peer string, err error) {
@@ -48,7 +53,7 @@ func TestPipelineAtFollowerKeepsItsOrder(t *testing.T) {
 		p.stop()
 		late = append(late, p.late)
 	}
-	same(t, slices.Min(late), 0)
+	return late
 }
 
 func TestAlternatingPipelineOutlivesLeaders(t *testing.T) {

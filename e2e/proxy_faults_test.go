@@ -16,6 +16,7 @@ import (
 
 	"github.com/tallyhoe/verdict/client"
 	"github.com/tallyhoe/verdict/internal/lab/local"
+	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/lab/netns"
 )
 
@@ -204,9 +205,9 @@ func goClientCommands(t *testing.T, s *proxySite) func(args ...any) (any, error)
 	}
 }
 
-// Each failover must end within a lease, so this runs beside no other test.
+// Each failover must end within a lease, so this needs a quiet machine, and runs beside no other test.
 func TestStockClientsBehindAProxyNoticeNoFault(t *testing.T) {
-	heavy(t)
+	mark.Large(t)
 	s := startProxySite(t, local.Config{Nodes: 3, Groups: 6})
 	if s == nil {
 		return

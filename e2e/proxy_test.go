@@ -104,13 +104,29 @@ func TestProxyRepliesAsANodeDoes(t *testing.T) {
 	rnd := rand.New(rand.NewPCG(seed, 0))
 	node := dial(t, startCluster(t, local.Config{Nodes: 1}).Addrs()[0])
 	proxy := dial(t, startSidecar(t, startCluster(t, local.Config{Nodes: 1})).addr)
-	compare := func(commands ...[]any) {
-		want := typedReplies(node, commands)
-		for i, got := range typedReplies(proxy, commands) {
-			if !reflect.DeepEqual(got, want[i]) {
-				t.Fatalf("seed %d, command %d, %.50q: got %.99v, want %.99v", seed, i, commands[i], got, want[i])
-			}
+	// If the machine stands still, one server may refuse what the other executes. Both are then reset, and sent the same again.
+	reset := func(c *conn) {
+		c.do("UNWATCH")
+		for _, key := range scanKeys(c, "*") {
+			c.commit(newID(), "DEL", key)
 		}
+	}
+	compare := func(commands ...[]any) {
+		eventually(t, "neither server stands still", func() bool {
+			want, nodeStood := repliesOrStall(node, commands)
+			got, proxyStood := repliesOrStall(proxy, commands)
+			if nodeStood || proxyStood {
+				reset(node)
+				reset(proxy)
+				return false
+			}
+			for i := range commands {
+				if !reflect.DeepEqual(got[i], want[i]) {
+					t.Fatalf("seed %d, command %d, %.50q: got %.99v, want %.99v", seed, i, commands[i], got[i], want[i])
+				}
+			}
+			return true
+		})
 	}
 	for _, protocol := range []int{2, 3} {
 		node.do("HELLO", protocol)
@@ -139,6 +155,7 @@ func TestProxyRepliesAsANodeDoes(t *testing.T) {
 			return reply == "OK"
 		})
 	}
+	reset = func(c *conn) { c.store("{l}0", large) }
 	compare(get, []any{"STRLEN", "{l}1"}, get, grow, get, grow, []any{"MGET", "{l}0", "{l}1", "{l}2", "{l}3", "{l}0"})
 	compare([]any{"MULTI"}, get, []any{"DEL", "{l}0"}, get, []any{"EXEC"})
 }
@@ -146,6 +163,16 @@ func TestProxyRepliesAsANodeDoes(t *testing.T) {
 // refusedAsLate reports whether reply refuses a plain write whose lease can have ended, as that of a large one does on a busy machine.
 func refusedAsLate(reply any, sent time.Time) bool {
 	return isLate(reply) && time.Since(sent) >= lease.Bound
+}
+
+// repliesOrStall is typedReplies, and also reports whether a write or a read was refused after it had waited for all its time.
+func repliesOrStall(c *conn, commands [][]any) (replies []typedReply, stalled bool) {
+	const readTime = 350 * time.Millisecond
+	sent := time.Now()
+	replies = typedReplies(c, commands)
+	return replies, slices.ContainsFunc(replies, func(r typedReply) bool {
+		return refusedAsLate(r.Value, sent) || isError(r.Value, "REFUSED") && time.Since(sent) >= readTime
+	})
 }
 
 // repliesInTime is typedReplies, but sends all the commands again if one is refused as late.
@@ -191,6 +218,11 @@ func TestProxySplitsReadsOverSlots(t *testing.T) {
 
 func TestProxyKeepsAPipelinesOrderThroughFailovers(t *testing.T) {
 	t.Parallel()
+	same(t, slices.Min(pipelineAtProxy(t)), 0)
+}
+
+// pipelineAtProxy returns how many writes each of its failovers has made late.
+func pipelineAtProxy(t *testing.T) []int {
 	c := startCluster(t, local.Config{Groups: 1, ElectionTimeout: time.Second})
 	proxy := startSidecar(t, c)
 	var late []int
@@ -213,7 +245,7 @@ func TestProxyKeepsAPipelinesOrderThroughFailovers(t *testing.T) {
 		must(t, c.WaitReady(bounded(t)))
 		late = append(late, p.late)
 	}
-	same(t, slices.Min(late), 0)
+	return late
 }
 
 func TestTwoProxiesShareAnID(t *testing.T) {

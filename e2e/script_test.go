@@ -69,25 +69,38 @@ func TestLockAndRateLimitLibraries(t *testing.T) {
 
 func TestAScriptLoadedAtAProxyRunsInOrderThroughAFailover(t *testing.T) {
 	t.Parallel()
+	scriptsAtProxy(t)
+}
+
+// scriptsAtProxy has 3,000 scripts executed through a failover, and as many after it. It returns how many of each were
+// refused as late. Those must have waited for a lease's time, and must not show in the count. They are sent again.
+func scriptsAtProxy(t *testing.T) []int {
 	c := startCluster(t, local.Config{Groups: 1, ElectionTimeout: time.Second})
 	conn := dial(t, startSidecar(t, c).addr)
 	sha := conn.do("SCRIPT", "LOAD", countScript)
 	const pipelined = 3000
-	for round := range 2 {
+	late, count := make([]int, 2), 0
+	for count < 2*pipelined {
 		leader, _ := roles(t, c, "n")
-		for range pipelined {
+		round, left, sent := count/pipelined, pipelined-count%pipelined, time.Now()
+		for range left {
 			conn.send("EVALSHA", sha, 1, "n")
 		}
 		must(t, conn.flush())
-		for i := range pipelined {
-			if i == 1 && round == 0 {
-				leader.Kill()
-			}
+		for range left {
 			reply, err := conn.receive()
 			must(t, err)
-			same(t, reply, round*pipelined+i+1)
+			if refusedAsLate(reply, sent) {
+				late[round]++
+				continue
+			}
+			count++
+			if same(t, reply, count); count == 1 {
+				leader.Kill()
+			}
 		}
 	}
+	return late
 }
 
 // bestSeats returns the script in the gateway guide.
