@@ -1,11 +1,31 @@
 # K51. A crowd of the feed's readers makes holds fail
 
-**Open, and no test shows it.** TestACrowdFollowsTheFeed measures it on request, with `-follow-for`, and asserts nothing.
+**Expected to fail:** TestTheFeedsReadersFailNoHoldOfNodesThatShareCores. **It is mended for listings.**
 
 **Found by** a model that listed the failures which the journal and the documents already showed.
 
-**How it showed.** With 1,000 readers of 20,000 seats on four busy cores, up to 14,851 of 200,000 holds were not committed. On 32 quiet cores, all were. See [journal 144](../144-the-feeds-share.md).
+**How it showed.** With 1,000 readers of 20,000 seats on four busy cores, up to 14,851 of 200,000 holds were not committed. See [journal 144](../144-the-feeds-share.md).
 
-**Cause.** Not separated from the readers' own use of those cores. `SCANV` pays nothing from the feed's share of the processors.
+We gave the sender and the readers a process and a core each, and the nodes two other cores.
 
-**Not mended,** and nothing further was tried.
+| Holds of 200,000 that failed, by run | Before | With the fix |
+|---|---|---|
+| Three nodes share the cores; no readers | 0; 0; 0 | |
+| …`CHANGES` | 28,347; 19,701; 54,791 | The fix does not apply |
+| Two nodes with a core each; `CHANGES` | 0; 0 | |
+| …`SCANV` | 182,867; 191,196 | 0; 0 |
+| …`SCAN … COUNT 1000` | 190,943 | 0; 0 |
+
+**Causes.**
+
+1. A listing counted as one small read for credit, and paid nothing from the feed's share.
+2. That share is a quarter of the processors that a node may use. Three nodes on two cores give the readers three quarters.
+
+**Fix, of the first.** Every `SCAN` and `SCANV` pays from the share. It pays for a full page before it reads, and gets back what it has not used. One whose turn comes after 2 s is refused, so that no work is done for clients that have given up.
+
+**Cost.** That crowd listed 0.4 million keys a second on two cores, where it had 1.5 to 1.9. A sixth of its `SCANV`s were `REFUSED`, where none had been.
+
+**Test.** TestListingsBeyondTheFeedsShareReachNoReplica fails without the fix.
+
+**Left.** The marked test has the second cause: 37,000 to 61,000 holds failed in three runs, and none without readers. A share that shrinks while the node is starved was not built.
+A crowd behind many proxies, and one on a node with many cores, were not measured.

@@ -60,7 +60,8 @@ func (c *conn) startList(s scanStep, slot int, p command.Page) error {
 	c.barrier()
 	k := c.newPageCall(c.groupOf(slot), command.NewPage(nil, command.List, p), command.PageBytes, s.listForm)
 	k.kept = len(s.pattern)
-	c.startAlone(k)
+	k.request().Query.SetLimit(k.reserve)
+	c.startListing(k, s.count)
 	return nil
 }
 
