@@ -81,7 +81,11 @@ func (h *millisHistogram) String() string {
 }
 
 func (f feedCrowd) measure(t *testing.T) {
-	cluster := startCluster(t, local.Config{Groups: 1})
+	f.follow(t, startCluster(t, local.Config{Groups: 1}), *followFor)
+}
+
+// follow returns how many holds were not committed.
+func (f feedCrowd) follow(t *testing.T, cluster *local.Cluster, length time.Duration) int64 {
 	c := dialLibrary(t, cluster, client.Options{})
 	first, _ := dial(t, cluster.Addrs()[0]).changesAfter("{s}", "$")
 	var (
@@ -110,7 +114,7 @@ func (f feedCrowd) measure(t *testing.T) {
 		})
 	}
 	var cmd client.Command
-	for sent, began := 0, time.Now(); time.Since(began) < openingTime+*followFor; time.Sleep(time.Millisecond) {
+	for sent, began := 0, time.Now(); time.Since(began) < openingTime+length; time.Sleep(time.Millisecond) {
 		for due := int(time.Since(began).Seconds() * 40_000); sent < due; sent++ {
 			at, ttl := time.Since(epoch), 500*time.Millisecond+rand.N(750*time.Millisecond)
 			open.Add(1)
@@ -130,6 +134,7 @@ func (f feedCrowd) measure(t *testing.T) {
 		t.Logf("%s: holds %v; changes %v", name, &holds[i], &changes[i])
 	}
 	t.Logf("%d holds were not committed; greedy readers had %d pages", failed.Load(), greedyPages.Load())
+	return failed.Load()
 }
 
 // skimPage reads a page with little work, since the readers share the nodes' cores. It passes on the values that begin with @, and returns the next cursor.

@@ -369,6 +369,9 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [F24. A new leader that froze was spared for two election timeouts](F24-a-frozen-new-leader-was-spared.md)
 - [F25. Large writes of other groups kept one out of the lane](F25-large-writes-starved-a-group.md)
 - [F26. A test forgot that a second election makes a second backlog](F26-a-test-forgot-a-second-election.md)
+- [F27. The audit's `id-window` was unsound, and `cancel-cause` nearly blind](F27-the-audits-window-of-ids-was-unsound.md)
+- [F28. Two kinds of stale read could pass the checks](F28-no-test-caught-two-stale-reads.md)
+- [F29. More tests that failed by chance](F29-more-tests-that-failed-by-chance.md)
 - [fences-1. Under a leader with a fast clock, a restart was deaf for a second](fences-1-a-restart-was-deaf-for-a-second.md)
 - [fences-2. One fast clock ended a proof if the voter that agreed was a second late](fences-2-a-late-voter-could-not-save-a-proof.md)
 - [fences-3. A node with a slow clock ended another voter's proof](fences-3-a-slow-clock-ended-anothers-proof.md)
@@ -428,7 +431,7 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [K9. A deposed leader said `no-room` of a committed ID](K9-a-deposed-leader-said-no-room.md)
 - [K12. `DBSIZE` was wrong in two old libraries](K12-dbsize-in-two-old-libraries.md)
 - [K13. Time was lost when leaders died before their first stamps](K13-a-trimmed-log-renamed-its-stamp.md)
-- [K15. Suspicions of wrong answers that were never settled](K15-suspicions-that-were-never-settled.md) **open**
+- [K15. Suspicions of wrong answers that were never settled](K15-suspicions-that-were-never-settled.md)
 - [K17. After a loss by old copies, the node with the true history panicked at each start](K17-the-true-history-panicked-at-each-start.md)
 - [K18. A bare majority waits for an operator after a reboot, or after two restarts together](K18-a-bare-majority-waits-for-an-operator.md) **open**
 - [K19. A cut-off node among outdated voters waits, and does not say `unknown`](K19-a-wait-among-outdated-voters.md) **open**

@@ -1,0 +1,132 @@
+package e2e
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tallyhoe/verdict/client"
+	"github.com/tallyhoe/verdict/internal/lab/chaos"
+	"github.com/tallyhoe/verdict/internal/lab/local"
+	"github.com/tallyhoe/verdict/internal/lab/mark"
+)
+
+// These tests are the hottest group of a fleet, made small. Its gateways reach it through a network that can be slowed.
+
+func dialGateways(t *testing.T, c *local.Cluster, count int) (gateways []*client.Client, network *chaos.Network) {
+	network = chaos.NewNetwork()
+	t.Cleanup(network.Close)
+	relays := map[string]string{}
+	for _, n := range c.Nodes() {
+		relay, err := network.Relay(n.Name, n.Addr, func(net.Conn) (string, []byte, error) { return "gateways", nil, nil })
+		must(t, err)
+		relays[n.Addr] = relay
+	}
+	for range count {
+		gateway := dialLibrary(t, c, client.Options{SpreadReads: true, Dial: func(ctx context.Context, addr string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, "tcp", relays[addr])
+		}})
+		must(t, gateway.Set(bounded(t), "{s}", "", 0).Err)
+		gateways = append(gateways, gateway)
+	}
+	return gateways, network
+}
+
+func randomHold() *client.Command {
+	return new(client.Command).Hold(fmt.Append(nil, "{s}", rand.Uint64()), make([]byte, 384), time.Minute)
+}
+
+// The delay begins once the gateways have connected, as that of a busy network does.
+func TestVerdictsArePromptAtGatewaysOnASlowNetwork(t *testing.T) {
+	mark.Large(t)
+	bug := mark.OpenBugAtTimes(t, "K23", "had their verdicts more than two timeouts after the election")
+	c := startCluster(t, local.Config{Nodes: 5, Groups: 1})
+	gateways, network := dialGateways(t, c, 20)
+	for _, n := range c.Nodes() {
+		network.Delay(chaos.Link{From: n.Name, To: "gateways"}, 50*time.Millisecond)
+		network.Delay(chaos.Link{From: "gateways", To: n.Name}, 50*time.Millisecond)
+	}
+	leader, _ := roles(t, c, "{s}")
+	failed := time.Now()
+	leader.Pause()
+	var open sync.WaitGroup
+	holds := make([]struct{ sent, done time.Time }, 20_000)
+	for i := range holds {
+		open.Add(1)
+		holds[i].sent = time.Now()
+		gateways[i%len(gateways)].Start(randomHold(), func(o client.Outcome) {
+			defer open.Done()
+			if holds[i].done = time.Now(); o.Status == client.Unknown {
+				t.Error(o)
+			}
+		})
+	}
+	open.Wait()
+
+	elected, pending, late, worst := electionsSince(t, c, failed)[0], 0, 0, time.Duration(0)
+	for _, h := range holds {
+		if h.sent.Before(elected) && h.done.After(elected) {
+			pending, worst = pending+1, max(worst, h.done.Sub(elected))
+			if h.done.Sub(elected) > 2*local.DefaultElectionTimeout {
+				late++
+			}
+		}
+	}
+	t.Logf("%d holds were pending, and the last had its verdict after %v", pending, worst)
+	if pending == 0 {
+		t.Skip("the machine is too busy: no hold was pending at the election")
+	}
+	if late > 0 {
+		bug.Errorf("%d holds had their verdicts more than two timeouts after the election", late)
+	}
+}
+
+// The leader's link to the gateways carries less than the sale. Its own queue stays short, and its peers' links are wide.
+func TestAHotGroupLeavesALeaderWhoseLinkToTheGatewaysIsFull(t *testing.T) {
+	mark.Large(t)
+	bug := mark.OpenBugAtTimes(t, "K42", "holds were still refused")
+	c := startCluster(t, local.Config{Nodes: 5, Groups: 1})
+	gateways, network := dialGateways(t, c, 20)
+	const rate = 10_000
+	sell := func(seconds int) int64 {
+		var open sync.WaitGroup
+		var refused atomic.Int64
+		for i, began := 0, time.Now(); i < seconds*rate; i++ {
+			time.Sleep(time.Duration(i)*time.Second/rate - time.Since(began))
+			open.Add(1)
+			gateways[i%len(gateways)].Start(randomHold(), func(o client.Outcome) {
+				defer open.Done()
+				if errors.Is(o.Err, client.ErrOverloaded) {
+					refused.Add(1)
+				}
+			})
+		}
+		open.Wait()
+		return refused.Load()
+	}
+	if refused := sell(2); refused > 0 {
+		t.Skipf("the machine is too busy: %d holds were refused before any fault", refused)
+	}
+	leader, _ := roles(t, c, "{s}")
+	network.Impair(leader.Name, chaos.Impairment{BytesPerSecond: 3e6})
+	sell(8)
+	if refused := sell(2); refused > 0 {
+		bug.Errorf("%d of %d holds were still refused after 8 s", refused, 2*rate)
+	}
+}
+
+// Each node gives the feed's readers a quarter of the two cores, as if it had them to itself.
+func TestTheFeedsReadersFailNoHoldOfNodesThatShareCores(t *testing.T) {
+	mark.Large(t)
+	bug := mark.OpenBugAtTimes(t, "K51", "holds were not committed")
+	c := startCluster(t, local.Config{Groups: 1, PrepareThread: onTwoCores, Env: []string{"GOMAXPROCS=2"}})
+	if failed := (feedCrowd{seats: 20_000, readers: 1000}).follow(t, c, 3*time.Second); failed > 0 {
+		bug.Errorf("%d holds were not committed", failed)
+	}
+}
