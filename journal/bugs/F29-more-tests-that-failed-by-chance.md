@@ -13,6 +13,7 @@
 
 **As strict again.** Since [journal 200](../200-tests-on-real-nodes-under-load.md), the tests of a pipeline's order demand only one failover without a late write.
 TestNoFailoverMakesAPipelinesWriteLate runs their scenarios, and that of the scripts, among the large tests, and allows no late write in any round.
+That at once showed [a regression](spared-1-a-frozen-new-leader-outlasts-the-leases.md). TestAlternatingPipelineOutlivesLeaders is not among them, and stays looser.
 The judges that had been loosened for [K37](history-18-a-starved-cold-start.md) and [K38](K38-the-proxy-said-unknown-without-a-cut.md) were already strict again.
 
 **Unchanged.** TestChaos's run did not fail: see [K15](K15-suspicions-that-were-never-settled.md). TestAControllersQuestionsShowThatItRuns is [F20](F20-a-test-waited-for-a-former-controller.md), and TestVerdictsArePromptInASurge shows [P1](P1-late-verdicts-in-a-surge.md).
