@@ -313,7 +313,7 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [bounds-1. Releases of small holds could still kill a node](bounds-1-small-releases-with-larger-replies.md)
 - [bounds-2. Redis closed an import that waited](bounds-2-redis-closed-a-waiting-import.md)
 - [bounds-3. An export with a new secret dialled only the node that it was given](bounds-3-an-export-dialled-only-its-first-node.md)
-- [bounds-4. A snapshot with a damaged inode cannot be replaced](bounds-4-a-damaged-inode-keeps-its-name.md) **open**
+- [bounds-4. A snapshot with a damaged inode cannot be replaced](bounds-4-a-damaged-inode-keeps-its-name.md)
 - [bounds-5. A secret from a pipe was read twice](bounds-5-a-piped-secret-was-read-twice.md)
 - [bounds-6. A slow transfer of one group pinned its node's whole log](bounds-6-a-slow-transfer-pinned-the-log.md)
 - [bounds-7. Refusals under IDs of many dates killed a node](bounds-7-refusals-of-many-dates.md)

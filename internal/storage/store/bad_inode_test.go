@@ -4,7 +4,7 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/tallyhoe/verdict/internal/lab/mark"
+	"github.com/tallyhoe/verdict/internal/core/disk"
 	"github.com/tallyhoe/verdict/internal/storage/vfs"
 )
 
@@ -35,16 +35,39 @@ func (b badInode) Remove(name string) error {
 	return b.FS.Remove(name)
 }
 
+func (b badInode) Stat(name string) (vfs.Info, error) {
+	if name == b.name {
+		return vfs.Info{}, syscall.EBADMSG
+	}
+	return b.FS.Stat(name)
+}
+
 func TestASnapshotWithADamagedInodeIsReplaced(t *testing.T) {
 	t.Parallel() // failed reads are tried again after a wait
-	marked := mark.OpenBug(t, "bounds-4", "cannot be stored: .*bad message")
 	mem, s, state := bootstrapped(t)
 	must(t, s.Close())
-	s, replicas := open(t, badInode{mem, files(mem, "snapshots", ".snap")[0]})
+	s, replicas := open(t, badInode{mem, seatFile})
 	if !replicas[0].State.Blank {
 		t.Fatal("the damage was not noticed")
 	}
-	if err := save(t, s, metaAt(7, state.Replica, 1, 20)); err != nil {
-		marked.Fatalf("the fetched snapshot cannot be stored: %v", err)
+	must(t, save(t, s, metaAt(7, state.Replica, 1, 20)))
+	write(t, s, disk.Record{Group: 7, State: state, PrevTerm: 1, Entries: entries(7, 1, 21, 2)})
+	must(t, s.Close())
+
+	s, replicas = open(t, badInode{mem, seatFile})
+	expect(t, replicas, state, "1/20 1 1")
+	must(t, save(t, s, metaAt(7, state.Replica, 1, 21)))
+	expect(t, afterPowerLoss(t, mem), state, "1/21 1") // and after a repair, which brings back the old file
+
+	state.Removed = true
+	write(t, s, disk.Record{Group: 7, State: state})
+	must(t, s.Close())
+	for _, fs := range []vfs.FS{badInode{mem, seatFile}, badInode{mem, seatFile}, mem} {
+		s, replicas = open(t, fs)
+		expect(t, replicas, state, "0/0")
+		must(t, s.Close())
+	}
+	if left := files(mem, "snapshots", ".snap"); len(left) > 0 {
+		t.Errorf("the replica has left %v", left)
 	}
 }

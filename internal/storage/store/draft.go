@@ -198,8 +198,8 @@ func (d *draft) saveWhole() error {
 	err = abortIfNoRoom(err)
 	if err == nil {
 		err = d.install(chain, func() error {
-			return snapshotSet.unlink(snapshotSet.path(d.owner()), func(path string) error {
-				rename := func() error { return snapshotSet.fs.Rename(name, path) }
+			return snapshotSet.unlink(snapshotSet.path(d.owner()), func(string) error {
+				rename := func() error { return snapshotSet.rename(name, d.owner()) }
 				if d.succeeds() {
 					return d.store.whenRoom(rename)
 				}

@@ -322,7 +322,7 @@ func (r *recovery) removeUnused() (err error) {
 		case r.mayBeLast(o) || r.snapshotSet.mustRetire(o, r.indexOf(o)):
 			err = r.snapshotSet.retired.adopt(r.snapshotSet.path(o), retiredStem(o))
 		default:
-			err = r.fs.Remove(r.snapshotSet.path(o))
+			err = unlessBadInode(r.fs.Remove(r.snapshotSet.path(o)))
 		}
 		if err != nil {
 			return err

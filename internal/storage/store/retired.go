@@ -69,6 +69,9 @@ func (f *retiredFiles) find() error {
 func (f *retiredFiles) adopt(path, stem string) error {
 	name := stem + retiredSuffix
 	if err := f.fs.Rename(path, filepath.Join(f.dir, name)); err != nil {
+		if _, stat := f.fs.Stat(path); vfs.BadInode(stat) { // it holds nothing that can be read, and stays where it is
+			return unlessBadInode(err)
+		}
 		return err
 	}
 	if err := f.fs.SyncDir(f.dir); err != nil {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -35,6 +36,7 @@ type snapshotSet struct {
 
 	retired    *retiredFiles
 	extensible sync.Map // of owner and *snapshotFile: the files that may take a delta
+	second     sync.Map // of the owners whose files have their second names
 
 	mu    sync.Mutex // held across changes to the folder, so never taken by a loop
 	files map[owner]*snapshotFile
@@ -60,10 +62,6 @@ func newSnapshotSet(fs vfs.FS, dir string, erode func(vfs.File)) *snapshotSet {
 	return &snapshotSet{fs: fs, dir: dir, erode: erode, files: map[owner]*snapshotFile{}}
 }
 
-func (s *snapshotSet) path(o owner) string {
-	return filepath.Join(s.dir, fmt.Sprintf("%d-%d.snap", o.group, o.replica))
-}
-
 func (s *snapshotSet) newDraft() string {
 	return filepath.Join(s.dir, fmt.Sprint(s.drafts.Add(1), draftSuffix))
 }
@@ -76,8 +74,7 @@ func (s *snapshotSet) list() (owners []owner, err error) {
 		return nil, err
 	}
 	for _, name := range names {
-		var o owner
-		if _, err := fmt.Sscanf(name, "%d-%d", &o.group, &o.replica); err == nil && filepath.Base(s.path(o)) == name {
+		if o, ok := s.ownerOf(name); ok && !slices.Contains(owners, o) {
 			owners = append(owners, o)
 		} else if strings.HasSuffix(name, draftSuffix) {
 			if err := s.fs.Remove(filepath.Join(s.dir, name)); err != nil {
@@ -171,7 +168,7 @@ func (s *snapshotSet) discard(o owner, index uint64) error {
 	if s.mustRetire(o, index) {
 		return s.retired.adopt(s.path(o), retiredStem(o))
 	}
-	return s.unlink(s.path(o), s.fs.Remove)
+	return s.unlink(s.path(o), func(path string) error { return unlessBadInode(s.fs.Remove(path)) })
 }
 
 // mustRetire reports whether a snapshot is of a replica that a recovery has ended, and has not been

@@ -11,6 +11,7 @@
 //	log/run-<token>                  says that the running process uses this log
 //	log/needs-<group>-<replica>      says that the log relies on that snapshot
 //	snapshots/<group>-<replica>.snap a replica's snapshot, and the deltas since (package snapshot)
+//	snapshots/<name>.2.snap          takes the place of <name>.snap, if the inode of that is damaged
 //	snapshots/<name>.retired         the state of a replica whose history a recovery has ended; only an operator removes it
 //	snapshots/<name>.unapplied       the entries in that replica's log that it did not know to be committed, or that were away when it was retired
 //	snapshots/<group>.spare          a retired replica, as older releases named it

@@ -69,9 +69,15 @@ var ErrLocked = errors.New("locked by another process")
 // Linux reports a bad sector as ENODATA when a read bypasses the page cache.
 // Its file systems report damage to their own records as EUCLEAN or EBADMSG.
 func Unreadable(err error) bool {
+	errno, _ := errors.AsType[syscall.Errno](err)
+	return errno == syscall.EIO || errno == syscall.ENODATA || BadInode(err)
+}
+
+// BadInode reports whether err says that the file system's own records are damaged.
+func BadInode(err error) bool {
 	const euclean = syscall.Errno(117) // only Linux has it
 	errno, _ := errors.AsType[syscall.Errno](err)
-	return errno == syscall.EIO || errno == syscall.ENODATA || errno == euclean || errno == syscall.EBADMSG
+	return errno == euclean || errno == syscall.EBADMSG
 }
 
 // NoRoom reports whether err says that the disk is full, or a quota is used up.
