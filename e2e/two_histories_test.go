@@ -154,3 +154,17 @@ func TestAStoppedReplicaLetsItsNodeCutTheLog(t *testing.T) {
 	must(t, n.Start())
 	must(t, n.WaitReady(bounded(t)))
 }
+
+// The volumes may only be unmounted. And the file would stop a new replica at some later start.
+func TestAStopHoldsWithoutItsReplica(t *testing.T) {
+	t.Parallel()
+	o := operate(t, local.Config{Nodes: 3, Groups: 1})
+	n := o.Node("n3")
+	must(t, n.Stop(bounded(t)))
+	must(t, os.WriteFile(filepath.Join(n.Data, "stopped-0"), nil, 0o600))
+	for _, volume := range []string{"log", "snapshots"} {
+		must(t, os.RemoveAll(filepath.Join(n.Data, volume)))
+	}
+	must(t, n.Start())
+	eventually(t, "status says that a replica has stopped", func() bool { return o.hasStoppedForItsHistory(n) })
+}

@@ -17,6 +17,10 @@ Mended for a replica with another history. **Open** for one that an entry does n
 
 **Cost.** The replica's memory is freed at its snapshot, and not at its stop.
 
+**A second mistake.** The file `stopped-GROUP` names no replica. If `log` and `snapshots` were emptied but the file stayed, the node made a sound replica, and its next start stopped that.
+Naming the replica would not help, since the new one has the same ID. Removing the file could cost the only copy of a write, since the volumes may only be unmounted.
+So the file now stops the group on that node, with or without a replica. TestAStopHoldsWithoutItsReplica fails without that.
+
 **What is open.** After [an entry that does not fit](consensus-2-one-entry-ended-four-processes.md), the state is half changed, and must not be saved. The state before that entry could be rebuilt from the disk, but the log can be read only at a start. That was not built.
 
 **Test.** TestAStoppedReplicaLetsItsNodeCutTheLog fails without the fix.

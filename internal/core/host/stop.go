@@ -34,6 +34,9 @@ const OtherHistory = "its history differs from its group's"
 func (h *Host) SetAside(id cluster.GroupID) {
 	g := h.touch(id)
 	g.withReplica(func(*replica.Replica) { g.setAside() })
+	if g.held() == nil && g.halted.stopped == "" { // its files are away, and a new replica would inherit the stop
+		g.stop(OtherHistory)
+	}
 }
 
 // setAside stops a replica whose state is sound, and can therefore be saved.
