@@ -459,6 +459,7 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [kernel-2. `t[i] = f()` used another index than in Redis](kernel-2-a-store-used-an-earlier-index.md)
 - [last-1. A `DEL` behind a block could still run 100 ms after its client had gone](last-1-a-del-just-after-a-hang-up.md)
 - [Eight suspicions about the core and its storage](leads-of-consensus-core-and-storage.md)
+- [Eight suspicions about disks](leads-of-disks.md)
 - [ledger-1. With TLS, a connection's first commands were refused](ledger-1-first-commands-over-tls-were-refused.md)
 - [ledger-2. Verdicts were late behind scripts on a tagged connection too](ledger-2-late-behind-scripts-on-a-tagged-connection.md)
 - [lineage-3. A congestion that was over excused the next slow leader](lineage-3-a-past-congestion-excused-a-slow-leader.md)

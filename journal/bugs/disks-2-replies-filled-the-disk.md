@@ -14,6 +14,7 @@
 
 **Still open:** a folder that d0d74786 has already left so. In one run it had 307 MiB of log and a snapshot of 191, on 500. Only a new snapshot frees any of the log, and none fits.
 Small deltas would take more room than the log that they cover, since they hold both the values and the replies. Deleting the old snapshot first would lose the replica in a power cut, and a majority would do it at once.
-What is left to try is to fetch the state from a member that has room, in place of the node's own.
+What is left to try is to fetch the state from a member that has room, in place of the node's own. That does not help where most nodes are so, as in a later run with two of three.
+In that run, lending the snapshots room on another disk for one start made the cluster serve again, also once they were back on the old volumes. That takes an operator, so it is no fix.
 
 **Expected to fail:** TestAStartCutsALogThatHasTakenItsSnapshotsRoom
