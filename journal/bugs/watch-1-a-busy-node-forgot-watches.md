@@ -6,9 +6,10 @@
 
 **Cause.** These watches count as brief outcomes, and were forgotten with them, at the mark. Once plain writes have used their share of memory, the mark follows a second behind. That refuses nothing, and `status` does not show it.
 
-**Fix.** From level 10, the mark spares a watch for a minute, unless brief outcomes are at their hard limit.
-Sparing it for the whole retention period was not chosen: 64 groups may hold 512 MiB of watches, which would drive a small node to that limit.
+**Fix.** From level 10, the mark spares a group's latest 16 KiB of watches, about 110, unless brief outcomes are at their hard limit.
 
-**Cost.** A minute of watches stays in memory, at about 150 bytes each.
+**Tried first.** Sparing all watches for a minute. A model that tested it drove nodes of 384 MiB to the hard limit in 6 s, with 7,000 `WATCH`es of ten keys a second, and other clients' plain writes got `OOM`.
 
-**Test.** TestAWatchOfAnAbsentKeyOutlastsTheMark fails without the fix.
+**Cost.** 16 MiB with 1,024 groups. Where a group has more watches than that, the older ones still lapse on such a node, as the protocol now says.
+
+**Test.** TestAWatchOfAnAbsentKeyOutlastsTheMark fails without the fix, and with the first attempt.

@@ -180,7 +180,7 @@ func (o *Overlay) LastCreation(key []byte) (bucket int, version uint64) {
 
 // AbsentSince implements [View], like LastCreation.
 func (o *Overlay) AbsentSince(key []byte) uint64 {
-	if o.pending(key).index > o.applied || !o.state.keys.absent.outlasts(key, o.watchFloor(o.rules.Short), o.young.watched+o.old.watched) {
+	if o.pending(key).index > o.applied || !o.state.keys.absent.outlasts(key, o.watchCut(o.rules.Short), o.young.watched+o.old.watched) {
 		o.GiveUp()
 	}
 	return o.state.AbsentSince(key)

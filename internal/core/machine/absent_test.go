@@ -53,6 +53,8 @@ func TestAForecastOfAbsentKeysIsNeverWrong(t *testing.T) {
 			}
 			if seed == 0 && round%2 == 0 {
 				propose(flood)
+			} else if seed%2 == 1 && round%8 == 0 {
+				propose(command.NewWatch(nil, slices.Repeat([][]byte{[]byte("other")}, 30)...))
 			}
 			tw.apply(oneOf(l, 0, 2, 5, 30))
 		}
@@ -64,18 +66,21 @@ func TestAForecastOfAbsentKeysIsNeverWrong(t *testing.T) {
 func TestAWatchOfAnAbsentKeyOutlastsTheMark(t *testing.T) {
 	for _, c := range []struct {
 		level cluster.Level
-		age   int64
+		later int // watches
 		short room.Shortage
 		holds bool
 	}{
-		{cluster.NewestLevel, 59_000, room.OldBrief, true},
-		{cluster.NewestLevel, 61_000, room.OldBrief, false},
-		{cluster.NewestLevel, 2000, room.OldBrief | room.Brief, false},
-		{releasedLevel, 2000, room.OldBrief, false},
+		{cluster.NewestLevel, 100, room.OldBrief, true},
+		{cluster.NewestLevel, 200, room.OldBrief, false},
+		{cluster.NewestLevel, 0, room.OldBrief | room.Brief, false},
+		{releasedLevel, 0, room.OldBrief, false},
 	} {
 		s := newSolo(c.level)
 		watched := command.NewMulti(nil, s.watchAbsent("seat"), repeated("set seat ann", 1))
-		s.stamp.Time, s.stamp.Mark, s.stamp.Short = epoch+c.age, epoch+c.age-1000, c.short
+		for i := range c.later {
+			s.watchAbsent(fmt.Sprint(i))
+		}
+		s.stamp.Time, s.stamp.Mark, s.stamp.Short = epoch+30_000, epoch+29_000, c.short
 		if s.do(watched); s.KV.Get([]byte("seat")).Present() != c.holds {
 			t.Errorf("%+v: the watch did otherwise", c)
 		}
