@@ -361,6 +361,10 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [edge-4. The packages said `unknown` of writes that the proxy had never sent](edge-4-unknown-for-writes-that-were-never-sent.md)
 - [edge-8. The fetch of a large reply had a timeout of its own](edge-8-a-fetch-had-its-own-timeout.md)
 - [The packages resent a write with `FAILFAST`](edge-lead-the-packages-resent-failfast.md)
+- [edge-1. Over TLS, a `DEL` ran seconds after its client had closed](edge-1-tls-hid-a-hang-up.md)
+- [edge-5. On a Unix socket, a half-closed client was there for ever](edge-5-a-half-closed-unix-socket.md)
+- [edge-6. One reply revived a lease that had ended](edge-6-a-reply-revived-a-lease.md)
+- [edge-7. A heal revived the writes that had waited through a cut](edge-7-a-heal-revived-a-lease.md)
 - [encore-1. A handover refuses short scripts in a long pipeline](encore-1-a-handover-refuses-short-scripts.md) **open**
 - [F20. A test waited for a node that was no longer the controller](F20-a-test-waited-for-a-former-controller.md)
 - [F21. The load generator resent a cancelled ID for ever](F21-the-generator-resent-a-cancelled-id.md)
@@ -391,7 +395,7 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [gateway-10. In Node, a group that was down stalled holds on a healthy one](gateway-10-a-dead-group-stalled-node.md)
 - [gateway-11. An ID that Go began could not be resumed from Python](gateway-11-an-id-could-not-change-language.md)
 - [gateway-12. A plain `DEL` ran 2.4 s after its client had gone](gateway-12-a-del-outlived-its-client.md)
-- [gateway-13. A stalled disk hid a hang-up, and a pipeline's `DEL`s undid sales](gateway-13-a-stall-hid-a-hang-up.md) **open**
+- [gateway-13. A stalled disk hid a hang-up, and a pipeline's `DEL`s undid sales](gateway-13-a-stall-hid-a-hang-up.md)
 - [The leads of the model that tested the clients and the proxy](gateway-leads-what-became-of-them.md)
 - [guards-1. A revoked secret still read, deleted and administered, minutes later](guards-1-a-revoked-secret-still-worked.md)
 - [guards-2. A role that was given back never reached a running proxy](guards-2-a-role-given-back.md)

@@ -24,7 +24,7 @@ type sender struct {
 }
 
 // Seen implements [lease.Client].
-func (c *sender) Seen(now time.Duration) time.Duration {
+func (c *sender) Seen(_, now time.Duration) time.Duration {
 	if c.stays != 0 && c.origin.n.s.now >= c.arrived+c.stays {
 		return lease.Past
 	}

@@ -36,9 +36,10 @@ type Lease struct {
 
 // A Client is the sender of writes.
 type Client interface {
-	// Seen returns the latest time, up to now, at which it was still taking replies, or Past.
+	// Seen returns the latest time, up to now, at which it was still taking replies.
+	// It returns Past if the client has gone, or has been out of sight for over [Bound] at a time since sent.
 	// It may be called from any goroutine, and does not block.
-	Seen(now time.Duration) time.Duration
+	Seen(sent, now time.Duration) time.Duration
 }
 
 // Held reports whether l is a lease, ended or not.
@@ -52,7 +53,7 @@ func (l Lease) Deadline(now time.Duration, c Contact) time.Duration {
 	case now-l.Sent < Beat/2: // not worth asking the client
 		return l.Sent + Bound
 	}
-	return max(l.Sent, min(c.Confirmed, l.Client.Seen(now))) + Bound
+	return max(l.Sent, min(c.Confirmed, l.Client.Seen(l.Sent, now))) + Bound
 }
 
 // A Contact records when a part of the way from clients to a leader was known to work.

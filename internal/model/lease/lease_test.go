@@ -9,7 +9,7 @@ const ms = time.Millisecond
 
 type seenUntil time.Duration
 
-func (s seenUntil) Seen(now time.Duration) time.Duration { return min(now, time.Duration(s)) }
+func (s seenUntil) Seen(_, now time.Duration) time.Duration { return min(now, time.Duration(s)) }
 
 const always = seenUntil(time.Hour)
 

@@ -33,7 +33,7 @@ const (
 	maxWriterWait = 5 * maxJitter
 )
 
-// A Conn is a client's connection that dates its input. It belongs below TLS. [Conn.Seen] is
+// A Conn is a client's connection that dates its input. It belongs below TLS. [Conn.Seen] and [Conn.Replying] are
 // for any goroutine, and its other methods are for the one that reads.
 //
 // Input comes in bursts, each of which ends when the socket is empty. All of a burst has the date of its first byte.
@@ -41,6 +41,7 @@ type Conn struct {
 	net.Conn
 	BeforeWait func() // is called before the reader waits for anything but input
 	Timed      bool   // [Conn.Came] will be asked
+	Encrypted  bool   // the input ends with an alert of TLS, which only the reader can see
 
 	watch  *Watch
 	kernel socket.Inspector
@@ -60,23 +61,21 @@ type Conn struct {
 	left       time.Duration // when the reader last stopped waiting for input, or 0 if it waits
 	unattended bool          // the unread input came while it did not wait
 	delay      time.Duration // see [Conn.SetDelay]
-	spell      *spell
 	longWait   longWait
 	stale      time.Duration // until then, input may be the rest of what has crossed a cut
 
-	reading      atomic.Bool // a Read waits at the end of the input, and would notice a hang-up
-	ended        atomic.Bool
-	seen, seenAt atomic.Int64 // the kernel's last answer, and when it gave that
+	reading  atomic.Bool // a Read waits at the end of the input, and would notice a hang-up
+	ended    atomic.Bool
+	presence presence
 }
 
 type burst struct {
-	open      bool
-	date      time.Duration
-	bytes     int
-	trips     int           // spent in waiting for more
-	drained   int           // its bytes, when the reader last waited for a local writer
-	waited    time.Duration // for that, in all
-	fullSince time.Duration // when it was first seen to fill the window, or 0
+	open    bool
+	date    time.Duration
+	bytes   int
+	trips   int           // spent in waiting for more
+	drained int           // its bytes, when the reader last waited for a local writer
+	waited  time.Duration // for that, in all
 
 	// All that the client had sent by nextDate is within the first nextAt bytes. So even a burst without end gets younger.
 	nextDate time.Duration
@@ -89,8 +88,7 @@ type longWait struct{ from, to time.Duration }
 // Wrap returns a Conn for a connection that has just been accepted.
 func (w *Watch) Wrap(sock net.Conn) *Conn {
 	c := &Conn{Conn: sock, BeforeWait: func() {}, watch: w, kernel: socket.Inspect(sock), cuts: new(cuts)}
-	c.spell = &spell{conn: c}
-	c.seenAt.Store(int64(lease.Past))
+	c.presence.asked, c.presence.contact.Lapsed = lease.Past, lease.Past
 	now, in := Now(), c.kernel.Input()
 	c.lastRead = now
 	if in.LeastTrip != 0 { // it may have waited to be accepted
@@ -108,6 +106,9 @@ func (w *Watch) Wrap(sock net.Conn) *Conn {
 
 // Advance says that no date will be needed any more for what has been read.
 func (c *Conn) Advance() { c.advance, c.begun = true, true }
+
+// Keep undoes an Advance that no read has followed, since TLS had the input already.
+func (c *Conn) Keep() { c.advance = false }
 
 // SetDelay says for how long the reader may have waited to run, since input woke it.
 func (c *Conn) SetDelay(d time.Duration) { c.delay = d }
@@ -157,6 +158,7 @@ func (c *Conn) noteInput(n int, filled bool) {
 			b.date = lease.Past
 		}
 		b.nextDate = b.date
+		c.presence.note(b.date)
 	}
 	if c.advance || !c.begun {
 		c.sent, c.came, c.advance = b.date, c.ledger.date, false
@@ -261,7 +263,7 @@ func (c *Conn) Lease() lease.Lease {
 	if c.lastCut().MayDelay(c.sent, c.sent) { // its burst has gone on through the cut
 		c.sent = lease.Past
 	}
-	return lease.Lease{Sent: c.sent, Client: c.spell}
+	return lease.Lease{Sent: c.sent, Client: c}
 }
 
 // waitMayBeCut reports whether the input that has ended a long wait must be taken to be as old as that.
@@ -277,31 +279,4 @@ func (c *Conn) waitMayBeCut() bool {
 	}
 	return c.kernel.Peer() > socket.Open || c.lastCut().MayDelay(c.longWait.from, c.sent) ||
 		c.watch.Pulse(Now()).CutMayDelay(c.longWait.from, arrived)
-}
-
-// Seen implements [lease.Client]. A client that has closed only its own half goes on taking
-// replies, while the machine of one that has hung up answers the first with a reset.
-func (c *Conn) Seen(now time.Duration) time.Duration {
-	if cut := c.cuts.last.Load(); cut != nil && cut.To == ongoing { // it would hide a hang-up
-		return cut.From
-	}
-	sock, _ := c.Conn.(*socket.Conn)
-	readerIsLate := sock != nil && sock.Unattended()
-	if c.reading.Load() && !c.ended.Load() && !readerIsLate {
-		return now
-	}
-	if now-time.Duration(c.seenAt.Load()) <= precision {
-		return time.Duration(c.seen.Load())
-	}
-	seen := now
-	switch peer := c.kernel.Peer(); {
-	case peer == socket.HalfClosed:
-		in := c.kernel.Input()
-		seen = ago(now, max(in.SinceSent, in.SinceAck))
-	case peer == socket.Gone || peer == socket.Unknown && c.ended.Load():
-		seen = lease.Past
-	}
-	c.seen.Store(int64(seen))
-	c.seenAt.Store(int64(now))
-	return seen
 }

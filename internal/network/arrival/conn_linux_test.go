@@ -113,7 +113,8 @@ func TestAClientIsSeenUntilItStopsTakingReplies(t *testing.T) {
 			client, accept := connect(t, network)
 			c := accept()
 			awaitSeen := func(what string, ok func(time.Duration) bool) {
-				for began := Now(); !ok(c.Seen(Now())); time.Sleep(precision) {
+				for began := Now(); !ok(c.Seen(Now(), Now())); time.Sleep(precision) {
+					c.Replying()
 					io.WriteString(c, "reply")
 					if Now()-began > time.Minute {
 						t.Fatal(what)

@@ -42,7 +42,7 @@ func TestAHangUpIsSeenWhileTheReaderWaitsForALoop(t *testing.T) {
 	client, c := lateReader(t)
 	must(t, client.(*net.TCPConn).SetLinger(0))
 	client.Close()
-	for limit := Now() + 10*time.Second; c.Seen(Now()) != lease.Past; time.Sleep(time.Millisecond) {
+	for limit := Now() + 10*time.Second; c.Seen(Now(), Now()) != lease.Past; time.Sleep(time.Millisecond) {
 		if Now() > limit {
 			t.Fatal("the client is still seen")
 		}

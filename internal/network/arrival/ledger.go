@@ -69,12 +69,9 @@ func (l *ledger) next(n int) int {
 // Came returns the date from which to time a command that has been read since [Conn.Advance]. It needs [Conn.Timed].
 func (c *Conn) Came() time.Duration { return c.came }
 
-// Look is for a reader that waits for something else, now and then. Input that comes later will not count as older than now.
-func (c *Conn) Look() {
-	if !c.Timed {
-		return
-	}
-	now, unread := Now(), c.kernel.Unread()
+// markBacklog sees to it that input which comes later does not count as older than now.
+func (c *Conn) markBacklog(now time.Duration) {
+	unread := c.kernel.Unread()
 	backlog := unread
 	if c.burst.open {
 		backlog += c.burst.bytes

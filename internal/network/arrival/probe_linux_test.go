@@ -63,7 +63,7 @@ func TestOnlyTheFirstInputAfterACutIsLateAlsoIfTheReaderWasBusy(t *testing.T) {
 	heard := Now()
 	time.Sleep(answerGap + 2*lease.Beat)
 	c.cuts.begin(heard, Now())
-	if waiting.Client.Seen(Now()) > heard {
+	if waiting.Client.Seen(waiting.Sent, Now()) > heard {
 		t.Error("a client that is cut off renews its leases")
 	}
 	for _, late := range []bool{true, false} {

@@ -65,6 +65,7 @@ type Input struct {
 	SinceAck  time.Duration
 	LeastTrip time.Duration
 	Resent    int // segments that this side has had to send again
+	Window    int // bytes that the other side may still send, or 0 before Linux 6.2
 
 	Unanswered int           // probes, or copies of one segment, since the other side was last heard
 	Resending  time.Duration // for so long at least, one segment has gone unacknowledged

@@ -58,9 +58,6 @@ func (c *conn) noteHangUp() {
 		// Only a reply can show if the client is still there, and a block sends none.
 		close(c.unblock)
 		c.unblock, c.mayHaveLeft = make(chan struct{}), true
-		if c.arrivals.EndLeasesIfUnseen() {
-			c.signAt = c.out.appended + 1
-		}
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/lease"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/model/request"
@@ -63,14 +62,13 @@ func (r *rig) waitingLease() (l lease.Lease) {
 
 func TestAHiddenHangUpEndsTheLeasesOfWritesThatHaveBegun(t *testing.T) {
 	l := hangUpUnseen(t).waitingLease()
-	eventually(t, "the lease has ended", func() bool { return l.Client.Seen(arrival.Now()) == lease.Past })
+	eventually(t, "the lease has ended", func() bool { return l.Client.Seen(l.Sent, arrival.Now()) == lease.Past })
 }
 
 func TestAHiddenHangUpEndsALeaseWithinItsBound(t *testing.T) {
-	open := mark.OpenBugAtTimes(t, "gateway-13", "is still renewed")
 	l, closed := hangUpUnseen(t).waitingLease(), arrival.Now()
 	time.Sleep(lease.Bound)
-	if l.Client.Seen(arrival.Now()) > closed {
-		open.Error("the lease of a client that has hung up is still renewed")
+	if l.Client.Seen(l.Sent, arrival.Now()) > closed {
+		t.Error("the lease of a client that has hung up is still renewed")
 	}
 }

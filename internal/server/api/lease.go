@@ -33,7 +33,6 @@ func (c *conn) leftDuringWait() bool {
 // awaitSignOfClient waits for the client's machine to take the replies so far, and reports false if that answers with a reset.
 // Until then, a hang-up may be hidden behind input. A client that leaves replies unread hides none, since its close is a reset.
 func (c *conn) awaitSignOfClient() (there bool) {
-	c.await(func() bool { return c.out.appended >= c.signAt || c.calls == 0 })
 	replies, end := c.out.appended, c.now+lease.LongestTrip
 	again := time.AfterFunc(signEvery, c.wakeReader.raise)
 	defer again.Stop()

@@ -56,7 +56,6 @@ type pipeline struct {
 	blockedUntil time.Duration // the client has asked to wait until then, so no timeout counts from earlier
 	mayHaveLeft  bool          // a wait since its last plain write may hide a hang-up
 	left         bool          // one did
-	signAt       int64         // only output from this offset on can show that
 	repliedAt    time.Duration // when the socket last took replies
 	wrotePlainly bool          // it has begun a write that would run again if it were resent
 

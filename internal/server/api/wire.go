@@ -70,6 +70,7 @@ func (s signal) raise() {
 
 func (w *wire) send(replies []byte, large bool) error {
 	for piece := range slices.Chunk(replies, maxSend) {
+		w.arrivals.Replying()
 		sent := 0
 		if large {
 			sent = w.offerWithCore(piece, len(replies))

@@ -1,0 +1,104 @@
+package arrival
+
+import (
+	"sync"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/model/lease"
+	"github.com/tallyhoe/verdict/internal/network/socket"
+)
+
+// With a window of windowOpen bytes, a client's machine keeps nothing back. That is two of the largest segments.
+const windowOpen = 128 << 10
+
+// A presence is what is known of whether a client still waits for its replies.
+//
+// A client is seen for as long as the end of its input would show, and has not. Otherwise it is seen only
+// when it takes a reply. What it has sent is late for good once it has then gone unseen for [lease.Bound].
+// See journal/bugs/gateway-13-a-stall-hid-a-hang-up.md.
+//
+// Invariant: a gap is noted before the reply that ends it is sent.
+type presence struct {
+	mu      sync.Mutex
+	contact lease.Contact
+	gone    bool
+	replied time.Duration // when the latest reply began to be sent
+	asked   time.Duration // when the kernel last was
+}
+
+// note records that the client was seen at the given time.
+func (p *presence) note(seen time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.contact.Confirmed = max(p.contact.Confirmed, seen)
+}
+
+// Seen implements [lease.Client].
+func (c *Conn) Seen(sent, now time.Duration) time.Duration {
+	p := &c.presence
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	c.lookForClient(now)
+	switch cut := c.cuts.last.Load(); {
+	case p.gone, sent < p.contact.Lapsed, cut != nil && sent < min(cut.To, now)-lease.Bound:
+		return lease.Past
+	case cut != nil && cut.To == ongoing: // it would hide a hang-up
+		return cut.From
+	}
+	return min(p.contact.Confirmed, now)
+}
+
+// Replying must be called before each write to the client.
+func (c *Conn) Replying() {
+	p, now := &c.presence, Now()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if now-p.contact.Confirmed > lease.Beat {
+		c.lookForClient(now)
+	}
+	p.replied = now
+}
+
+// Look is for a reader that waits for something else, now and then.
+func (c *Conn) Look() {
+	now := Now()
+	c.Seen(now, now)
+	if c.Timed {
+		c.markBacklog(now)
+	}
+}
+
+// lookForClient brings the presence up to date. Its mutex is held.
+func (c *Conn) lookForClient(now time.Duration) {
+	p := &c.presence
+	sock, _ := c.Conn.(*socket.Conn)
+	readerIsLate := sock != nil && sock.Unattended()
+	seen := p.contact.Confirmed
+	if c.reading.Load() && !c.inputIsOver() && !readerIsLate {
+		seen = now
+	} else if now-p.asked > precision {
+		peer := c.kernel.Peer()
+		p.asked, p.gone = now, peer == socket.Gone || peer == socket.Unknown && c.ended.Load()
+		seen = c.lastSign(now, peer)
+	}
+	p.contact.Confirmed = max(p.contact.Confirmed, seen)
+	p.contact.Confirm(seen, now, lease.Bound)
+}
+
+func (c *Conn) inputIsOver() bool { return c.ended.Load() || c.cuts.stopped.Load() }
+
+// lastSign returns when the client was last seen, while the reader is not at the end of the input.
+func (c *Conn) lastSign(now time.Duration, peer socket.PeerState) time.Duration {
+	if peer <= socket.Open && !c.inputIsOver() && !c.mayHideEnd() {
+		return now
+	}
+	in := c.kernel.Input()
+	return min(c.presence.replied, ago(now, max(in.SinceSent, in.SinceAck)))
+}
+
+// mayHideEnd reports whether the client may have ended its input, though the kernel does not say so.
+// Behind a full window, the end waits in the client's machine. But with replies unread, a close is a reset, which does not wait.
+func (c *Conn) mayHideEnd() bool {
+	hidden := c.Encrypted || c.kernel.Unread() >= windowFull && c.kernel.Input().Window < windowOpen
+	return hidden && socket.Unacknowledged(c.Conn) == 0
+}

@@ -1,0 +1,73 @@
+package arrival
+
+import (
+	"io"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/model/lease"
+)
+
+func closeWrite(client net.Conn) { client.(interface{ CloseWrite() error }).CloseWrite() }
+
+// fill writes until the client's machine takes no more.
+func fill(client net.Conn) {
+	for n, all := 1, 0; n > 0 || all == 0; all += n {
+		client.SetWriteDeadline(time.Now().Add(5 * precision))
+		n, _ = client.Write(make([]byte, 8<<20))
+	}
+}
+
+func TestNoReplyRevivesALeaseOnceItsClientHasBeenOutOfSight(t *testing.T) {
+	ways := map[string]func(net.Conn, *Conn){
+		"waits":   func(net.Conn, *Conn) {},
+		"half":    func(client net.Conn, _ *Conn) { closeWrite(client) },
+		"hidden":  func(client net.Conn, _ *Conn) { fill(client); closeWrite(client) },
+		"alert":   func(_ net.Conn, c *Conn) { c.InputEnded() },
+		"unread":  func(client net.Conn, c *Conn) { c.Encrypted = true; io.WriteString(client, "an alert") },
+		"cut off": func(_ net.Conn, c *Conn) { c.cuts.begin(Now(), Now()) },
+	}
+	for _, network := range []string{"tcp", "unix"} {
+		for way, leave := range ways {
+			t.Run(network+" "+way, func(t *testing.T) {
+				client, accept := connect(t, network)
+				c := accept()
+				io.WriteString(client, "ab")
+				begun := next(t, c, 1)
+				leave(client, c)
+				time.Sleep(overBound)
+				c.cuts.noteHeard(Now())
+				c.Replying()
+				io.WriteString(c, "r")
+				_, err := client.Read(make([]byte, 1))
+				must(t, err)
+				time.Sleep(2 * precision)
+				if first, second := lateByClient(begun), lateByClient(next(t, c, 1)); first != (way != "waits") || second != first {
+					t.Errorf("the write that had begun is late: %v; the unread one: %v", first, second)
+				}
+			})
+		}
+	}
+}
+
+func TestInputThatTLSHadAlreadyKeepsItsDate(t *testing.T) {
+	client, accept := connect(t, "tcp")
+	c := accept()
+	io.WriteString(client, "two records")
+	first := next(t, c, 100)
+	c.Advance()
+	c.Keep()
+	time.Sleep(5 * precision)
+	io.WriteString(client, "for the lookahead")
+	_, err := c.Read(make([]byte, 100))
+	must(t, err)
+	if second := c.Lease(); second.Sent > first.Sent {
+		t.Errorf("input from %v is dated %v", first.Sent, second.Sent)
+	}
+}
+
+func lateByClient(l lease.Lease) bool {
+	now := Now()
+	return l.Deadline(now, lease.Contact{Confirmed: now, Lapsed: lease.Past}) < now
+}

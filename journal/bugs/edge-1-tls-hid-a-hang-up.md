@@ -1,0 +1,11 @@
+# edge-1. Over TLS, a `DEL` ran seconds after its client had closed
+
+**Found by** a model that tested the clients and the proxy. d0d74786 has it too.
+
+**How it showed.** `redis.asyncio` timed out and closed. Its `DEL` ran 4.5 s later at a node, and undid 3 sales of 3 at the proxy.
+
+**Cause.** That client ends TLS and keeps TCP open. Only the kernel was asked whether it was there.
+
+**Fix.** The one rule of [gateway-13](gateway-13-a-stall-hid-a-hang-up.md).
+
+**Test.** TestNoReplyRevivesALeaseOnceItsClientHasBeenOutOfSight: `alert` and `unread`.
