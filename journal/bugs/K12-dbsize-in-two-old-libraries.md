@@ -11,7 +11,14 @@ All else gets an error that names `DBSIZE ALL`. The proxy is its clients' only m
 
 **Cost.** At a node, `redis-cli DBSIZE` needs `ALL`, and `redis-cli --bigkeys` fails. Both work through the proxy. The changelog has the step.
 
-**What no server can mend.** The cluster client of go-redis v8 discards every error of `DBSize`, also one from Redis, and returns 0, as A23 measured. Only a share that adds up would serve it, and A23 shows that there is none. The protocol's page says so.
+**What no server can mend.** The cluster client of go-redis 8.11.5 returns 0 and no error. Its source shows that no reply does better.
+
+- **No reply gives an error.** `ClusterClient.DBSize` stores the error and returns nil to `hooks.process`, which stores that nil over it. In a run, it gave 0 and no error with no server at all, and with a Redis 7.0.15 that said `NOAUTH`.
+- **No reply always gives the right number.** While a group has no majority, nobody knows that number, and the call returns one all the same. Silence ends in its timeout, and so in 0.
+- **Nor in a healthy cluster, unless another client is told a lie.** It adds up what each master says, and sends each the very bytes of `redis-cli DBSIZE`. Each must then give the total, or refuse.
+  Listing one master for all slots would make that sum right (argued). But it would send all of a cluster client's traffic through one node.
+
+The protocol's page gives the call that works.
 
 **Tests.** TestASizeThatMayBeAddedUpIsRefusedWithoutAHandshake was expected to fail, and now passes.
 

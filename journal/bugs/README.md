@@ -462,6 +462,7 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [K52. A plain write that takes over 400 ms from the proxy to its node is always refused](K52-a-slow-way-from-the-proxy.md) **open**
 - [kernel-2. `t[i] = f()` used another index than in Redis](kernel-2-a-store-used-an-earlier-index.md)
 - [last-1. A `DEL` behind a block could still run 100 ms after its client had gone](last-1-a-del-just-after-a-hang-up.md)
+- [Every lead about the clients and the tools](leads-of-clients-and-tools.md)
 - [Eight suspicions about the core and its storage](leads-of-consensus-core-and-storage.md)
 - [Eight suspicions about disks](leads-of-disks.md)
 - [ledger-1. With TLS, a connection's first commands were refused](ledger-1-first-commands-over-tls-were-refused.md)

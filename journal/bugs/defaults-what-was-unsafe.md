@@ -43,4 +43,4 @@ These are argued, not tried. Numbers 9 to 11 are about what client libraries res
 | A dead node's replicas went to a spare without room. | Mended: one with room comes first. | TestADeadNodesReplicaGoesToASpareThatHasRoom |
 | `SCRIPT FLUSH` was not logged as an admin's action. | Mended. | none |
 | A `SCAN` can spend 0.4 s on its pattern. | Ruled out. Twelve readers of that kind on three cores slowed each other to 5 s a call. Over 5,000 writes beside them took 30 ms at most, with no election (three runs). | |
-| A file spliced from two clusters' backups, exactly between two groups, passes `--verify`. | [Still open](backup-1-a-spliced-backup-passes.md). No fault makes such a file, and whoever can craft one can also make new checksums. | |
+| A file spliced from two clusters' backups, exactly between two groups, passes `--verify`. | [Mended](backup-1-a-spliced-backup-passes.md). | TestABackupThatIsSplicedFromTwoClustersIsRefused |

@@ -12,8 +12,12 @@
 
 **Fix.** It asks for the lengths first, and then for at most 1 MiB at a time. Before each such batch, a Redis that evicts must have 4 MiB free; otherwise the import stops, and advises `noeviction`. It also fails if `evicted_keys` rises, whoever caused that.
 
-**What no client can avoid.** A Redis that is at its very limit evicts to make room for any new connection, before it can be asked how full it is. The import is then refused, and the manual says to set the policy first.
+It refuses a Redis that is set to evict, and has ever done so. If the import's own connection had evicted a large key, there was room again, and the scan succeeded. Redis does not say when it evicted.
 
-**Cost.** A small Redis that evicts can be refused needlessly.
+**What no client can avoid.** Redis counts a new connection's buffers towards its limit, and evicts before it executes any command. So the first command of any client evicts, whatever it asks, and before that a client knows nothing.
+With Redis 7.0.15, 4 KiB free and values of 1 kB, each of these evicted 31 keys as the only command on a bare socket: `PING`, `INFO`, `CLIENT NO-EVICT on`, `CLIENT PAUSE`, and even `CONFIG SET maxmemory-policy noeviction`.
+Only silence and an unknown command evicted none, and they tell nothing. So the import fails, and says that its connection may have cost keys. The manual says to set the policy first.
 
-**Tests.** TestAnImportMakesRedisEvictNothing, TestAnImportFailsIfRedisEvictsMeanwhile.
+**Cost.** A small Redis that evicts can be refused needlessly, and so can one that evicted long ago.
+
+**Tests.** TestAnImportMakesRedisEvictNothing, TestAnImportFailsIfRedisEvictsMeanwhile, TestAnImportFailsIfItsConnectionMayHaveEvictedKeys.
