@@ -12,7 +12,7 @@ That also holds for a write that the forecast takes for a resend, and for a sequ
 **Considered, and not built.** Only to guess that the watch holds. If it fails, a value that the transaction would have deleted stays, and every `COPY` of it that follows is free again. The test has that case.
 
 **Cost.** While the forecast is unsure, a group takes about 16 scripts, other general commands or transactions that read, in each round of replication. That was 14,000 scripts a second on four cores, against 59,000.
-The compact writes, such as `SET`, `DEL`, `INCR`, `TXN` and those on pools, are not held back. The forecast is unsure while outcomes have no room, and for a round after some rarer events.
+The compact writes, such as `SET`, `DEL`, `INCR`, `TXN` and those on pools, are not held back. That lasts for a round after some rare events. At first it lasted while outcomes had no room: see [kernel-3](kernel-3-a-shortage-let-in-16-releases-a-round.md).
 At first every watch of an absent key was such an event: see [meter-2](meter-2-a-watcher-held-up-other-clients-scripts.md).
 
 **Tests.** TestALeaderBoundsTheWorkThatItHasNotApplied in `internal/core/machine`.

@@ -12,6 +12,11 @@ import (
 // Priority returns w's priority, judged by the keys that are as they were at version. For one write and any
 // version but [kv.AsTheyAre] it must never rise, so [kv.Ordinary] is always safe.
 func (e *Evaluator) Priority(view kv.View, w command.Write, version uint64) kv.Priority {
+	return e.PriorityWithinLimit(view, w, version, nil)
+}
+
+// PriorityWithinLimit is Priority, but if it has to run w, it does so as [Evaluator.RunWithinLimit] does.
+func (e *Evaluator) PriorityWithinLimit(view kv.View, w command.Write, version uint64, mayGoOn func() bool) kv.Priority {
 	p, kind := e.priorityByForm(view, w, version), w.Kind()
 	if version == kv.AtBest {
 		if kind == command.General || kind == command.Multi || kind == command.Watch {
@@ -21,7 +26,7 @@ func (e *Evaluator) Priority(view kv.View, w command.Write, version uint64) kv.P
 	}
 	mayRelease := kind == command.General || kind == command.Multi || kind == command.Txn && p == kv.Releases
 	if version == kv.AsTheyAre && (mayRelease || kind == command.Watch) {
-		return e.priorityByEffects(view, w, p)
+		return e.priorityByEffects(view, w, p, mayGoOn)
 	}
 	return p
 }
@@ -29,8 +34,8 @@ func (e *Evaluator) Priority(view kv.View, w command.Write, version uint64) kv.P
 // priorityByEffects runs w, whose form has the given priority. That finds the releases which are made by a script, or by a
 // transaction that also reads, and the watches that those and confirms begin with. Releases have no
 // limit but the keys that there are, so one must leave fewer.
-func (e *Evaluator) priorityByEffects(view kv.View, w command.Write, byForm kv.Priority) kv.Priority {
-	effects, reply := e.Run(view, w)
+func (e *Evaluator) priorityByEffects(view kv.View, w command.Write, byForm kv.Priority, mayGoOn func() bool) kv.Priority {
+	effects, reply := e.run(view, w, mayGoOn)
 	watchesAbsent := func(x effect.Effect) bool { return x.Kind == effect.WatchAbsent }
 	small := len(effects) > 0 && len(reply.Body) <= command.SmallResponse && !e.tx.grows()
 	switch {

@@ -12,6 +12,7 @@ import (
 // change, and leaves the State as it is, so no read and no answer can show them. The State may meanwhile apply them.
 //
 // It follows the common cases exactly, and for the rest it does not guess: it becomes unsure, and is only an estimate until Reset.
+// Where a write may be refused for lack of room it is unsure too, but it still follows: see [Overlay.Follows].
 //
 //  1. A key that the entries change is in the young layer, or else in the old one.
 //  2. A layer is emptied only when the State has applied all of its entries.
@@ -23,9 +24,11 @@ type Overlay struct {
 	index   uint64 // of the entry that was last begun
 	applied uint64 // the State has applied at least so far
 	unsure  bool
+	lost    bool // it has given up
 
 	young, old layer
 	holds      pendingHolds
+	refusals   pendingRefusals
 }
 
 const (
@@ -34,6 +37,8 @@ const (
 	layerBytes = 64 << 10
 
 	maxCopied = 16 << 20 // bytes in a layer, beyond which an Overlay is unsure
+
+	refusing = room.Outcomes | room.Reserve | room.Brief // the shortages in which writes are refused
 )
 
 // Reset makes o a view of s as it is.
@@ -42,23 +47,30 @@ func (o *Overlay) Reset(s *State) {
 	o.old.empty()
 	o.holds.reset()
 	o.state, o.clocks, o.version, o.applied = s, s.clocks, s.keys.version, 0
-	o.unsure = s.sealed || s.keys.salt == 0 || !s.keys.creations.kept
+	o.lost = s.sealed || s.keys.salt == 0 || !s.keys.creations.kept
+	o.unsure, o.refusals = o.lost, pendingRefusals{}
 }
 
 // Sure reports whether all that o has said since Reset is what the State will say.
 func (o *Overlay) Sure() bool { return !o.unsure }
 
-// GiveUp makes o unsure.
-func (o *Overlay) GiveUp() { o.unsure = true }
+// Follows is Sure for a caller that asks Refuses about each write that MayRefuse, and logs all writes whole.
+func (o *Overlay) Follows() bool { return !o.lost }
+
+// GiveUp makes o only an estimate.
+func (o *Overlay) GiveUp() { o.unsure, o.lost = true, true }
 
 // Begin is [State.Begin].
 func (o *Overlay) Begin(index uint64, at Stamp) {
 	o.young.prefetch()
 	o.old.prefetch()
+	before := o.time
 	o.advance(at)
 	o.index, o.young.last = index, index
 	o.rules = Rules{o.time, o.excess, o.stopwatch, o.level, at.Short, at.Full, at.MarksSums, true}
-	if at.Level == 0 || at.Short.Has(room.Outcomes|room.Reserve|room.Brief) { // which raises thresholds
+	o.unsure = o.unsure || at.Short.Has(refusing)
+	o.refusals.closing = o.refusals.closing || o.closesADate(at.Short, before) || o.state.mergesDates(at.Short)
+	if at.Level == 0 {
 		o.GiveUp()
 	}
 }
@@ -94,15 +106,13 @@ func (o *Overlay) Admit(id outcome.ID) bool {
 	if o.old.hasID(id, h) {
 		return false
 	}
-	if o.state.MayRefuse(id) {
-		o.GiveUp()
-	}
+	o.unsure = o.unsure || o.state.MayRefuse(id)
 	return o.young.addID(id, h)
 }
 
 // MayRefuse reports whether a write under id could be refused for lack of room.
 func (o *Overlay) MayRefuse(id outcome.ID) bool {
-	return o.rules.Short.Has(room.Outcomes|room.Reserve|room.Brief) || o.state.MayRefuse(id)
+	return o.rules.Short.Has(refusing) || o.state.MayRefuse(id) || o.refusals.shadow != nil && o.refusals.shadow.MayRefuse(id)
 }
 
 // Do is [State.Do]. It keeps the effect's value until the State has applied the entry.
@@ -172,7 +182,7 @@ func (o *Overlay) ReopenedVersion() uint64 { return o.state.ReopenedVersion() }
 // LastCreation implements [View]. It knows only what the State has applied, and gives up if the entries may change that.
 func (o *Overlay) LastCreation(key []byte) (bucket int, version uint64) {
 	bucket, version = o.state.LastCreation(key)
-	if o.Sure() && (o.young.changesBucket(o.state, bucket, o.applied) || o.old.changesBucket(o.state, bucket, o.applied)) {
+	if o.Follows() && (o.young.changesBucket(o.state, bucket, o.applied) || o.old.changesBucket(o.state, bucket, o.applied)) {
 		o.GiveUp()
 	}
 	return bucket, version

@@ -105,16 +105,27 @@ func (s *State) forgetRefusals(from, to int64) {
 	}
 }
 
+func (s *State) mergesDates(short room.Shortage) bool {
+	return short.Has(room.Brief) && s.surplusDates() > 0
+}
+
+func (c *clocks) closesADate(short room.Shortage, before int64) bool {
+	return short.Has(room.OldBrief) && before/closeEvery != c.time/closeEvery
+}
+
+// youngDate returns the first that shrinkRefusals does not close.
+func (c *clocks) youngDate() int64 { return dateOf(c.time - closeAge) }
+
 // shrinkRefusals makes room, if the current entry asks for it. Group time was before until that entry.
 func (s *State) shrinkRefusals(before int64) {
-	if s.short.Has(room.Brief) && s.surplusDates() > 0 { // no forecast is sure of what follows such an entry
+	if s.mergesDates(s.short) { // no forecast is sure of what follows such an entry
 		s.closedBelow = max(s.closedBelow, s.thresholds[s.surplusDates()-1].date+1)
 		s.forget()
 	}
-	if !s.short.Has(room.OldBrief) || before/closeEvery == s.time/closeEvery {
+	if !s.closesADate(s.short, before) {
 		return
 	}
-	young := dateOf(s.time - closeAge)
+	young := s.youngDate()
 	if i, _ := s.outcomes.search(refusalDates); s.outcomes.refusals > 0 && s.outcomes.buckets[i].date-refusalDates < young {
 		s.closeDate(s.outcomes.buckets[i].date-refusalDates, 0)
 	}

@@ -25,7 +25,7 @@ import (
 // An entry commits only together with all that preceded it in its leader's log. So if a decided write
 // is ever applied, it is to the state on which it was evaluated. Nobody is told anything before that.
 //
-//  1. The overlay is the result of the log up to through, if it is sure. If not it is an estimate, and writes go whole.
+//  1. The overlay is the result of the log up to through, if it follows. If not it is an estimate. Unless it is sure, writes go whole.
 //  2. An unsure overlay is built again once the state has applied all that it held when that was found.
 //  3. The unapplied entries hold at most maxLoad of work, and one write more. Work that is only estimated counts as the most that it could be.
 //  4. That holds for the parts of a sequence too. Those beyond it are left out, and their origin sends them again.
@@ -214,9 +214,18 @@ func (f *Forecast) charge(work int64) {
 // write takes in a write, given whether the overlay has admitted its ID, and appends it as the log is to hold it. The overlay
 // keeps parts of what it appends. It also returns the room that the write takes as a part of a sequence, if it is executed.
 func (f *Forecast) write(dst []byte, id outcome.ID, w command.Write, admitted bool) (_ []byte, body int) {
-	switch kind := w.Kind(); {
-	case !admitted && f.overlay.Sure(), kind == command.Void, kind == command.Change:
-	case kind == command.Sequence, kind == command.DecidedParts:
+	f.eval.SetID(id)
+	if f.mayGoOn == nil {
+		f.mayGoOn = f.takePool
+	}
+	kind := w.Kind()
+	hasParts := kind == command.Sequence || kind == command.DecidedParts
+	skipped := (!admitted || f.refused(id, w)) && f.overlay.Follows()
+	switch {
+	case skipped && hasParts:
+		return command.StartDecidedParts(dst, w), 0
+	case skipped, kind == command.Void, kind == command.Change:
+	case hasParts:
 		return f.sequence(dst, id, w), 0
 	case !admitted:
 		f.charge(eval.UnforeseenWork(w))
@@ -233,24 +242,36 @@ func (f *Forecast) write(dst []byte, id outcome.ID, w command.Write, admitted bo
 	return append(dst, w...), body
 }
 
-func (f *Forecast) evaluate(dst []byte, id outcome.ID, w command.Write) (_ []byte, body int) {
+// refused reports whether the replicas will refuse w for lack of room. They may have to run it to know, which is work too.
+func (f *Forecast) refused(id outcome.ID, w command.Write) bool {
 	o := &f.overlay
-	f.eval.SetID(id)
-	if f.mayGoOn == nil {
-		f.mayGoOn = f.takePool
-	}
-	effects, reply := f.eval.RunWithinLimit(o, w, f.mayGoOn)
+	return !o.Sure() && o.Follows() && o.MayRefuse(id) && o.Refuses(id, voidReason(w), func(version uint64) kv.Priority {
+		p := f.eval.PriorityWithinLimit(o, w, version, f.mayGoOn)
+		f.chargeRun(0, w)
+		f.room -= roomOf(f.eval.Scripts())
+		return p
+	})
+}
+
+// chargeRun counts the evaluator's last run, which was of w, as at least so much work.
+func (f *Forecast) chargeRun(least int64, w command.Write) {
 	scripts := f.eval.Scripts()
 	if scripts.Steps() > 0 {
 		f.lastWasShort = !scripts.Long()
 	}
 	f.work.add(&f.eval)
-	work := f.eval.Work() + stepWork*int64(scripts.Work())
-	if !o.Sure() {
-		work = max(work, eval.UnforeseenWork(w))
-	}
-	f.charge(work)
+	f.charge(max(least, f.eval.Work()+stepWork*int64(scripts.Work())))
 	f.chargeNode(f.eval.Work() - eval.WorkOfBytes(len(w)+4*maxGrowth))
+}
+
+func (f *Forecast) evaluate(dst []byte, id outcome.ID, w command.Write) (_ []byte, body int) {
+	o, scripts := &f.overlay, f.eval.Scripts()
+	effects, reply := f.eval.RunWithinLimit(o, w, f.mayGoOn)
+	if o.Follows() {
+		f.chargeRun(0, w)
+	} else {
+		f.chargeRun(eval.UnforeseenWork(w), w)
+	}
 
 	unstoppable := f.eval.Exceeded() && o.Rules().Level < cluster.MeterLevel // once it is in the log whole
 	mustBeCounted := f.inParts && scripts.Steps() > 0                        // every replica ends a sequence by its scripts' steps
@@ -323,7 +344,7 @@ func (f *Forecast) sequence(dst []byte, id outcome.ID, w command.Write) []byte {
 		}
 		dst = p.Append(dst)
 	}
-	if reads && !o.Sure() {
+	if reads && !o.Follows() {
 		f.charge(wastedRead)
 	}
 	return dst
