@@ -23,6 +23,7 @@ We tried letting the `COPY`s of a transaction share one copy of their value. Tha
 What is left is to apply one write over several turns, which needs a state that hides half a write from reads and snapshots, or a limit on work far below 32 MiB.
 
 **Cost.** Heavy writes of different groups take turns, and so do the writes behind them in their groups. A leader that waits looks again at its next turn, which may be a tick later.
+At first it also waited for groups that could not commit: see [kernel-1](kernel-1-a-stalled-group-held-up-healthy-ones.md).
 
 **Tests.** TestTheLeadersOfANodeTakeTurnsAtHeavyWork and TestHeavyWorkHoldsUpNoLightWriteAndEndsWithItsLeader in `internal/core/machine`.
 

@@ -40,6 +40,7 @@ type Forecast struct {
 	heavy int64  // likewise
 	share quota.Share
 	turn  turn // of the current entry
+	timed timed
 
 	eval    eval.Evaluator
 	mayGoOn func() bool // takePool, allocated once
@@ -161,6 +162,9 @@ func (f *Forecast) dropLoad(i int) {
 
 // Applied lets go of the entries up to index.
 func (f *Forecast) Applied(index uint64) {
+	if f.timed.index != 0 && f.timed.index <= index {
+		f.share.Reached, f.timed = f.timed.proposed, timed{}
+	}
 	if f.built {
 		f.overlay.Applied(index)
 	}

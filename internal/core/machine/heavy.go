@@ -1,6 +1,8 @@
 package machine
 
 import (
+	"time"
+
 	"github.com/tallyhoe/verdict/internal/core/eval"
 	"github.com/tallyhoe/verdict/internal/core/quota"
 )
@@ -14,8 +16,29 @@ type turn struct {
 	over              bool // the entry takes no more writes
 }
 
+// A timed entry will show how far the group has come, once it is applied. Its index is 0 if there is none.
+type timed struct {
+	index    uint64
+	proposed time.Duration
+}
+
 // Share has f keep to the pool of its node, until Leave.
 func (f *Forecast) Share(p *quota.Pool) { f.share.Pool, f.share.Limit = p, maxLoad }
+
+// SetTime gives f its node's running time, and how long another group's heavy work may take before this one may overtake it.
+func (f *Forecast) SetTime(now, patience time.Duration) {
+	f.share.Now, f.share.Patience = now, patience
+}
+
+// Proposed is told of each entry that enters the log, also of those without writes.
+func (f *Forecast) Proposed(index uint64) {
+	if f.timed.index == 0 {
+		f.timed = timed{index, f.share.Now}
+	}
+}
+
+// WaitsForPool reports whether writes wait for other groups. The leader must then propose empty entries, to show that its own commits.
+func (f *Forecast) WaitsForPool() bool { return f.share.Waits() }
 
 // Leave must be called when the term's leadership ends.
 func (f *Forecast) Leave() {

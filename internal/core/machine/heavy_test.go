@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/tallyhoe/verdict/internal/core/quota"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
@@ -59,5 +60,36 @@ func TestHeavyWorkHoldsUpNoLightWriteAndEndsWithItsLeader(t *testing.T) {
 	g[0].forecast.Leave()
 	if !g[3].proposesCopies() {
 		t.Error("a deposed leader keeps its share")
+	}
+}
+
+// contend has the groups try heavy work for a minute, and returns how often each has got it in. Those below stalled commit nothing.
+func contend(groups []*solo, stalled int) (proposed []int) {
+	proposed = make([]int, len(groups))
+	for now := time.Duration(0); now < time.Minute; now += 5 * time.Second {
+		for i, s := range groups {
+			s.forecast.SetTime(now, 12*time.Second)
+			if s.proposesCopies() {
+				proposed[i]++
+			} else if s.forecast.WaitsForPool() {
+				s.append(s.entry())
+			}
+			s.forecast.Proposed(uint64(len(s.log)))
+		}
+		for _, s := range groups[stalled:] {
+			s.commit()
+		}
+	}
+	return proposed
+}
+
+func TestGroupsThatCannotCommitShareOneBoundAndHoldUpNoOther(t *testing.T) {
+	proposed := contend(groupsOfOneNode(5), 3)
+	if stalled := proposed[0] + proposed[1] + proposed[2]; stalled != 1 {
+		t.Errorf("the stalled groups have %d transactions under way", stalled)
+	}
+	// The entries of the fourth round are the first to overtake, and then one transaction fits in each of eight.
+	if proposed[3] != 4 || proposed[4] != 4 {
+		t.Errorf("the healthy groups got in %v", proposed[3:])
 	}
 }
