@@ -463,6 +463,7 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [kernel-1. One group that could not commit stopped its leader's healthy groups](kernel-1-a-stalled-group-held-up-healthy-ones.md)
 - [kernel-2. `t[i] = f()` used another index than in Redis](kernel-2-a-store-used-an-earlier-index.md)
 - [kernel-3. While outcomes were out of room, a group did only 16 releases a round](kernel-3-a-shortage-let-in-16-releases-a-round.md)
+- [kernel-4. New writes joined a hurried batch, and could not be passed](kernel-4-new-writes-joined-a-hurried-batch.md)
 - [last-1. A `DEL` behind a block could still run 100 ms after its client had gone](last-1-a-del-just-after-a-hang-up.md)
 - [Every lead about the clients and the tools](leads-of-clients-and-tools.md)
 - [Eight suspicions about the core and its storage](leads-of-consensus-core-and-storage.md)
