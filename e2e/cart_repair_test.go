@@ -32,11 +32,8 @@ func (c tornCart) parts() ([]string, string) {
 
 func (c tornCart) wasSold() bool { return c.kept[0] == 2 || slices.Contains(c.kept[1:], 3) }
 
-// isHalfSold reports whether c was sold, and a part has lost even its hold. Or only its lock, but no seat is left that would show a refund.
-func (c tornCart) isHalfSold() bool {
-	least := slices.Min(c.kept[1:])
-	return c.wasSold() && (least == 0 || least == 1 && c.kept[1] < 2 && c.kept[3] < 2)
-}
+// isHalfSold reports whether c was sold, and a part has lost even its lock.
+func (c tornCart) isHalfSold() bool { return c.wasSold() && slices.Min(c.kept[1:]) < 2 }
 
 func (c tornCart) canBeMended() bool { return !c.isHalfSold() }
 
@@ -279,25 +276,15 @@ func TestARepairNamesARefundedCartThatIsOpenAgain(t *testing.T) {
 	same(t, c.served("GET", last), "lock:"+cart.name)
 }
 
-func TestARepairSellsAPartThatIsStillHeld(t *testing.T) {
+func TestARepairSellsNoHoldOfARefundedCart(t *testing.T) {
 	t.Parallel()
 	o := operate(t, local.Config{Nodes: 1, Groups: 4})
 	c := dial(t, o.Node("n1").Addr)
-	for _, cart := range []string{"paid", "refunded", "lapsed"} {
-		a, b := "{"+cart+":a}", "{"+cart+":b}"
-		servedTogether(c, [][]any{{"SET", a + ":1", cart}, {"RESERVE", b, cart, 2, "PX", 600000, "LIMIT", 3}, {"SET", b + ":1", cart, "EX", 600}})
-		step := cartSteps(c, [][]any{{"{carts:3}", "open", cart, a + ":1", "seat", b, 2, b + ":1", "seat"}})[0].([]any)
-		for _, step[1] = range []any{"lock", "sold"} {
-			cartSteps(c, [][]any{step})
-		}
-	}
-	servedTogether(c, [][]any{{"DEL", "{refunded:a}:1"}, {"SET", "{lapsed:b}:1", "bob"}})
-	o.refuses("2 of the carts may be half sold", "repair-carts")
-	for cart, want := range map[string]string{"paid": "[sold:paid [3 2 0]]", "refunded": "[refunded [3 0 2]]", "lapsed": "[bob [3 0 2]]"} {
-		b := "{" + cart + ":b}"
-		same(t, fmt.Sprint(servedTogether(c, [][]any{{"GET", b + ":1"}, {"POOL", b}})), want)
-	}
-	same(t, c.served("TTL", "{paid:b}:1"), -1)
+	cart := writeTornCarts(c, func(c tornCart) bool { return c.kept == [4]int{2, 2, 3, 1} })[0]
+	_, pool, last := cart.keys()
+	c.served("REFUND", pool, 2)
+	o.refuses("1 of the carts may be half sold", "repair-carts")
+	same(t, c.served("GET", last), cart.name)
 }
 
 func TestARepairBringsBackASoldCartsRecord(t *testing.T) {

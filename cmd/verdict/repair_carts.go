@@ -22,7 +22,7 @@ func init() {
 half sold. 'verdict restore' and 'verdict recover --accept-data-loss' do this as their
 last step. Every group must serve.
 
-It sells only what a cart has locked or held, and frees nothing that is sold. It fails while
+It never takes a seat or a unit, and never frees one that is sold. It fails for as long as
 a cart is left for you to settle. docs/lost-majority.md says how.`,
 		Args: cobra.NoArgs,
 	}

@@ -284,6 +284,7 @@ Some were found twice: A4 is P3, M11 is X8, M14 is F3, S3 is X1, W2 is P5, and W
 - [W3. A resend added to the backlog](W3-a-resend-adds-to-the-backlog.md)
 - [W4. Writes for a group that waited filled a tagged connection, and held up all other groups](W4-a-waiting-group-filled-a-connection.md) **open**
 - [W6. A node that made many large replies at once fell silent, and lost its groups](W6-large-replies-depose-a-leader.md)
+- [ward-1. The repair sold a refunded cart's holds](ward-1-the-repair-sold-a-refunded-carts-holds.md)
 - [watch-1. A busy node forgot watches of absent keys after a second](watch-1-a-busy-node-forgot-watches.md)
 - [X1. Running out of open files failed the disk until a restart](X1-out-of-open-files.md)
 - [X2. Guests could send without end, and that stopped replication](X2-guests-that-send-without-end.md)

@@ -21,16 +21,14 @@ Each replica opens a snapshot as it applies that entry. The leader always can. A
 This is in the cart's script, so it holds before any repair has run, and for carts of older gateways.
 
 **`restore` and `recover --accept-data-loss` end with a repair,** which `verdict repair-carts` also runs. [Its rules](../../internal/server/carts/carts.go) end each lock as the cart was decided, and write a lost record again.
-Each lock and each record has a *note* beside it, with the cart's contents, so any part leads to the others. A sold cart's part that has lost its lock, but still has all its holds, is locked and sold.
-That is the usual state after a short loss. It takes nothing from another buyer, and only repeats the next writes that were lost. Any other sold cart that lacks a part is named, and the command fails.
+Each lock and each record has a *note* beside it, with the cart's contents, so any part leads to the others. A sold cart that lacks a part is named, and the command fails.
 
 | Option | Why not |
 |---|---|
 | Sell the lost parts again, and void the cart if another buyer has one | This was built, and [taken out](carts-1-the-repair-refunded-twice.md): it oversold, voided paid carts and brought back deleted sales. |
 | Only name the half-sold carts | That was the second version. After each backup in mid-sale, it left dozens of carts to be settled by hand. One instant had been rejected, by the guess that it would stop the sale. |
 | Take back each torn cart, since it was not yet confirmed when the backup began (argued) | It is exact for seats, which show their owner, but not for units. If the cart was refunded before its pool was copied, the units go back twice, and nothing in the pool shows that. After a lossy recovery it would also undo acknowledged writes in groups that lost nothing. |
-| Sell a held part even if only pools are left (argued) | A refund of the whole cart would not show, and the sale would come back unnamed, as in [carts-2](carts-2-the-repair-revived-a-refunded-sale.md). |
-| Sell it only if a seat was already sold | Built. The repair sold the locks, and so its second run did what its first had refused. |
+| Sell a part that is back at its holds | This was built, and [taken out](ward-1-the-repair-sold-a-refunded-carts-holds.md): it brought back refunded carts, unnamed. |
 | Hold writes until every replica has its snapshot (argued) | The pause would last as long as the slowest disk. |
 | Fail a backup that cannot have one instant (argued) | Then a cluster in trouble has no backup at all. The command says so instead, and the repair names the carts. |
 | Have the repair flag torn carts for the script (argued) | In a lossy recovery, gateways can call before the repair has come that far. |
@@ -42,7 +40,6 @@ That is the usual state after a short loss. It takes nothing from another buyer,
 - A backup pauses all writes once for each attempt. That was not timed by itself.
 - Until a group is copied, its replicas keep the old values of the keys that change. A node gives that up at an eighth of its memory, followers first, or after 30 s without word of the backup.
 - A repeated call takes a write for each part, and needs their groups. It gives `pending` for a sold cart of which a part was deleted, once that has no note.
-- If only the held part had been refunded, and that was lost too, it is sold again, as a lock would be. It is then one more lost write to find in the orders.
 - For a week, a cart has one more key for each tag and one for its record. A restore waits until the groups serve, and reads all keys once.
 
 ## What nothing can mend
@@ -58,6 +55,9 @@ A repair sees only the keys that are left. Each case below has two histories tha
 Either way Y is free, each pool has two units sold, and both carts have a record and a mark that say `sold`. They cannot both be whole.
 Making A whole gives away B's paid seat in the first history. Making A absent needs no refund in the first, where one would oversell the pool, and needs one in the second.
 Times would tell which cart came last, but not whether it was refunded too. `REFUND` names no buyer, and released programs use it.
+
+**A part is back at its holds.** A cart of seat Y and two units is sold, and Y's group goes back to the hold. Either it stayed paid, and another buyer returned two units, or it was refunded.
+The pool is the same. Selling Y leaves half a cart in the second case, and releasing it does in the first. Refunding the units too oversells the pool in the second.
 
 **A lock is left beside a refunded seat.** A cart of seats X and Y is sold, X is refunded, and Y's group goes back to its lock. Either Y was refunded too, or she kept it.
 Releasing the lock sells her seat twice in the second case, and selling it leaves half a cart in the first. The lock stays, since it harms nobody who has paid.
@@ -76,5 +76,4 @@ TestABackupInMidSaleTearsNoCart, with seats and pools, and TestABackupHasNothing
 
 For other losses, there is a cart for each of the 192 ways to cut the histories of a record and three parts, one a pool.
 TestARestoreEndsTheLocksOfTornCarts and TestALossyRecoveryEndsTheLocksOfTornCarts have those that can be mended. TestARepairNamesEachHalfSoldCartUntilItIsSettled and TestARepeatedCallHasNoResultForATornCart have the rest.
-TestARepairSellsAPartThatIsStillHeld fails without the rule for holds.
 TestARepairMakesHalfSoldCartsWhole, which was expected to fail, is gone: it demanded the repair that carts-1 showed to be unsafe.

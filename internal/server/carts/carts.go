@@ -3,11 +3,10 @@
 // A salvage or a lossy recovery leaves each group at another instant of the old history, and a cart spans groups. So does a
 // backup that could not have them all at one instant. The steps of client/cart.lua notice that a mark is lost, but cannot mend it.
 //
-// Only a lock or a hold says who has a part's seats and units now. A sold part may since have been refunded, and an absent one
-// sold to another buyer or deleted, and none of that shows in the cart's keys. So no part is changed unless it is locked or held:
+// Only a lock says who has a part's seats and units now. A sold part may since have been refunded, and an absent one
+// sold to another buyer or deleted, and none of that shows in the cart's keys. So no part is changed unless it is locked:
 //
 //  1. If the record or a part says sold, the record is closed as sold. So are the locks, unless a seat shows that the cart was refunded.
-//     So are the parts that it still holds, if a seat is left that would show that.
 //  2. If the record says void, they are released.
 //  3. If nothing is left of a decision, the cart gets its record back, and the gateways finish it.
 //
@@ -76,9 +75,6 @@ func (s *store) repair(ctx context.Context, c *cart, r *Report) error {
 		err := s.eachPart(ctx, c, "sold", "check")
 		refusal, _ := err.(engine.ServerError)
 		refunded := refusal.Code() == "REFUNDED"
-		if err == nil && c.hasSeat() {
-			err = s.lockHeld(ctx, c)
-		}
 		if err == nil { // even if a part is missing, or a gateway that met the gap would release these
 			err = s.eachPart(ctx, c, "lock", "sold")
 		}
@@ -101,20 +97,6 @@ func (s *store) repair(ctx context.Context, c *cart, r *Report) error {
 	}
 	r.Unsettled = append(r.Unsettled, Unsettled{c.name, c.parts})
 	return nil
-}
-
-// lockHeld locks each missing part that still has all its holds. Its group has lost just what came after them, and this was next.
-func (s *store) lockHeld(ctx context.Context, c *cart) error {
-	for i, tag := range c.tags {
-		if c.marks[i] != "" {
-			continue
-		}
-		err := s.step(ctx, c, tag, "lock", i+1)
-		if refusal, _ := err.(engine.ServerError); err != nil && refusal.Code() != "UNHELD" {
-			return err
-		}
-	}
-	return s.readStates(ctx, c)
 }
 
 func (s *store) step(ctx context.Context, c *cart, tag, step string, part int) error {

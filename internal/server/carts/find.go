@@ -22,7 +22,6 @@ type cart struct {
 	name, list string
 	parts      string // JSON, as client/cart.lua wrote it
 	tags       []string
-	seated     []bool // which parts have a seat
 
 	// The states of its record and of each part. That of a key that was lost, or is not yet written, is empty.
 	record string
@@ -56,16 +55,6 @@ func (c *cart) explainAbsences(notes []time.Duration) {
 func (c *cart) has(mark string) bool { return slices.Contains(c.marks, mark) }
 
 func (c *cart) lacksPart() bool { return c.has("") || c.has("void") }
-
-// hasSeat reports whether a part with a seat is left. Otherwise no refund of c would show, since a pool does not record its buyers.
-func (c *cart) hasSeat() bool {
-	for i, mark := range c.marks {
-		if (mark == "sold" || mark == "lock") && c.seated[i] {
-			return true
-		}
-	}
-	return false
-}
 
 // isTorn reports whether the gateways might not bring c to a true end.
 func (c *cart) isTorn() bool {
@@ -126,9 +115,9 @@ func (s *store) scanGroup(ctx context.Context, groupKey string, report func(stri
 			key := string(fields[0].Body)
 			first, parts, _ := strings.Cut(string(fields[1].Body), " ")
 			if m := recordKey.FindStringSubmatch(key); m != nil {
-				carts = append(carts, newCart(m[2], m[1], parts))
+				carts = append(carts, &cart{name: m[2], list: m[1], parts: parts, tags: tagsOf(parts)})
 			} else if m := noteKey.FindStringSubmatch(key); m != nil {
-				carts = append(carts, newCart(m[1], first, parts))
+				carts = append(carts, &cart{name: m[1], list: first, parts: parts, tags: tagsOf(parts)})
 			} else if m := markKey.FindStringSubmatch(key); m != nil && first == "lock" {
 				if lost, err := s.lacksRecord(ctx, m[1]); err != nil {
 					return err
@@ -161,32 +150,24 @@ func (s *store) lacksRecord(ctx context.Context, name string) (bool, error) {
 	return !slices.ContainsFunc(replies, value.Value.Won), err
 }
 
-// newCart decodes parts. Keys are any bytes, which encoding/json would damage, so it is given a rune for each.
-func newCart(name, list, parts string) *cart {
-	c := &cart{name: name, list: list, parts: parts}
+// tagsOf returns the tag of each part. Keys are any bytes, which encoding/json would damage, so it is given a rune for each.
+func tagsOf(parts string) (tags []string) {
 	runes := make([]rune, len(parts))
 	for i := range runes {
 		runes[i] = rune(parts[i])
 	}
-	var decoded [][2]any
+	var decoded [][1]string
 	if json.Unmarshal([]byte(string(runes)), &decoded) != nil {
-		return c // the key is not a cart's
+		return nil // the key is not a cart's
 	}
 	for _, part := range decoded {
-		text, _ := part[0].(string)
-		items, _ := part[1].([]any)
 		var tag []byte
-		for _, r := range text {
+		for _, r := range part[0] {
 			tag = append(tag, byte(r))
 		}
-		c.tags, c.seated = append(c.tags, string(tag)), append(c.seated, slices.ContainsFunc(items, isSeat))
+		tags = append(tags, string(tag))
 	}
-	return c
-}
-
-func isSeat(item any) bool {
-	keyAndUnits, _ := item.([]any)
-	return len(keyAndUnits) == 2 && keyAndUnits[1] == "seat"
+	return tags
 }
 
 func (s *store) readStates(ctx context.Context, carts ...*cart) error {

@@ -20,19 +20,6 @@ if step == 'check' then
   for _, item in ipairs(items) do
     if item[2] == 'seat' and redis.pcall('GET', item[1]) ~= 'sold:' .. cart then return redis.error_reply('REFUNDED since it was sold') end
   end
-elseif step == 'lock' then -- a script that fails changes nothing
-  if not call('SET', mark, step, 'NX') then return end
-  for _, item in ipairs(items) do
-    local name, n = unpack(item)
-    local held
-    if n == 'seat' then
-      held = redis.pcall('GET', name) == cart and call('SET', name, 'lock:' .. cart)
-    else
-      held = redis.pcall('CLAIM', name, cart) == tonumber(n)
-    end
-    if not held then return redis.error_reply('UNHELD by this cart') end
-  end
-  leaveNote()
 elseif call('GET', mark) == 'lock' then
   for _, item in ipairs(items) do
     local name, n = unpack(item)
