@@ -56,3 +56,16 @@ func TestAnExportHasAWholeLineForEachChange(t *testing.T) {
 	must(t, third.Process.Signal(syscall.SIGTERM))
 	must(t, third.Wait())
 }
+
+// A loader may have read them, and would go on behind them.
+func TestAFullDiskTakesBackNoWholeLineOfAnExport(t *testing.T) {
+	t.Parallel()
+	addr, file := startCluster(t, local.Config{Nodes: 1, Groups: 1}).Addrs()[0], filepath.Join(t.TempDir(), "sales")
+	dial(t, addr).served("EVAL", "for i = 1, 100 do redis.call('SET', KEYS[1] .. i, 'sold') end", 1, "{gig}")
+	if background(t, "sh", "-c", `ulimit -f 2; exec "$@" >> "$0"`, file, binary(t), "changes", "--addr", addr, "--cursor-file", file+".cursor").Wait() == nil {
+		t.Fatal("the export did not notice the limit")
+	}
+	if text := textOf(t, file); len(text) < 900 || !strings.HasSuffix(text, "}\n") {
+		t.Errorf("the export has left %q", text)
+	}
+}

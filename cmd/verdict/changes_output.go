@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -48,7 +49,7 @@ func (o *lineOutput) write(lines []byte) error {
 			if err := o.mendEnd(); err != nil {
 				return err
 			}
-			return wholefile.Append(o.file, lines)
+			return o.appendLines(lines)
 		})
 	}
 	for len(lines) > 0 {
@@ -58,6 +59,18 @@ func (o *lineOutput) write(lines []byte) error {
 			return err
 		}
 		lines = lines[n:]
+	}
+	return nil
+}
+
+// appendLines takes back only part of a line, if not all fits. A loader may already have read the whole ones.
+func (o *lineOutput) appendLines(lines []byte) error {
+	size, err := o.file.Seek(0, io.SeekEnd)
+	if err != nil {
+		return err
+	}
+	if n, err := o.file.Write(lines); err != nil {
+		return errors.Join(err, o.file.Truncate(size+int64(bytes.LastIndexByte(lines[:n], '\n')+1)))
 	}
 	return nil
 }
