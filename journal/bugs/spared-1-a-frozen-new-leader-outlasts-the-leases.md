@@ -9,4 +9,7 @@ In the three failovers whose logs were read, the next election came 460 to 470 m
 
 **Cause, by reading.** Since [history-13](history-13-late-verdicts-with-many-holds-pending.md), a busy new leader is spared for half a timeout of silence, or [400 ms](F24-a-frozen-new-leader-was-spared.md). That is a whole lease. With the default timeout it is 100 ms.
 
-**Not mended,** and no fix was tried. The silence could be bounded by a part of the lease, unless a node is starved or a link is full.
+**Mended, but for starved nodes.** An election timeout above the default no longer adds to that silence. A failover whose log we read then took 94 ms.
+TestALongElectionTimeoutSparesAFrozenNewLeaderNoLonger fails without the fix.
+
+**Left.** A node that is known to be starved is still spared for 400 ms, with any timeout, which [K26](K26-many-elections-at-a-starved-node.md) needs. On a machine with a load of 85 for 32 cores, the marked test showed the bug in four runs of five.

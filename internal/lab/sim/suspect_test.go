@@ -181,3 +181,23 @@ func TestANodeThatKnowsNoOtherMemberAsksAround(t *testing.T) {
 		s.commit(first)
 	})
 }
+
+func TestALongElectionTimeoutSparesAFrozenNewLeaderNoLonger(t *testing.T) {
+	tell(t, 5, func(s *stage) {
+		s.leader.crash(true)
+		second := s.successor()
+		for _, n := range except(s.nodes, s.leader) {
+			n.process.world.ElectionTimeout = time.Second
+		}
+		survivor := except(s.nodes, s.leader, second, s.outsider)[0]
+		for range 2000 {
+			s.req(survivor, s.incr(0))
+		}
+		s.within(10*timeout, "the backlog is answered", s.req(survivor, s.incr(0)).answered)
+		s.lasting(second.pause())
+		s.within(300*time.Millisecond, "the write is answered well within a lease", s.req(survivor, s.incr(0)).answered)
+		for _, n := range except(s.nodes, s.leader) {
+			n.process.world.ElectionTimeout = timeout
+		}
+	})
+}
