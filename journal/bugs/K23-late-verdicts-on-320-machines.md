@@ -12,4 +12,13 @@
 In three runs, 3,683 to 5,020 of those were late, the last after 501 to 534 ms. Without the delay none was, and the last came after 265 to 273 ms.
 So a slow way to the clients is enough. That does not prove that it was the fleet's cause.
 
-**Not mended,** and no fix was tried.
+**With many nodes on one quiet machine** of 32 cores, d0d74786 and 2f2402b1 ran in turn, three times each. Neither build showed the cause.
+
+| Run | Both builds |
+|---|---|
+| `chaos` with 320 nodes | The cluster did not become ready within 100 s. |
+| `chaos` with 80 nodes, 16 groups and 60,000 operations a second | No run came to its end within a minute. `cut-off-only` failed in five, and `prompt` in four. The tool relays every link itself, and once ran out of its 20,000 files. Whether the rest was its fault too was not traced. |
+| `bench faults kill` with those 80, no relay, and 120,000 a second | All six histories passed, `prompt` too, with five or six elections for five kills. But the machine was full: p99 was 2.6 to 8.4 s before any fault. |
+| `bench faults pending-sale` on five nodes, with round trips of 45 ms | All histories passed. The last of 20,000 holds had its verdict after 584, 399 and 391 ms with d0d74786, and after 361, 325 and 310 ms with 2f2402b1. |
+
+**Not mended.** The Go client still counts a verdict's time from when it hears of the election.
