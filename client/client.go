@@ -11,6 +11,7 @@
 // By default a write is settled: the client follows changes of leader, finds out
 // what became of attempts whose answers were lost, and tries again under the same
 // request ID until the write commits, or its verdict is due: see Options.Patient.
+// If a node cancels an ID that the client has made, it goes on under a new one.
 // With [Once] it stops at the first verdict.
 //
 // Methods that take a context block. Those named Start… return at once and call

@@ -28,7 +28,7 @@ func Once() WriteOption { return WriteOption{once: true} }
 
 // WithID makes the write under an ID that may have been sent before, by anyone:
 // the way to resume after Unknown, or after a crash. Since an earlier attempt may
-// be open, the write is NotApplied only if the ID has been cancelled.
+// be open, the write is NotApplied only if the ID is void for good: Cancelled, NoRoom or Sealed.
 // An ID that is not a UUIDv7, such as the zero ID, is refused with [ErrBadID].
 func WithID(id ID) WriteOption { return WriteOption{id: id, hasID: true} }
 
