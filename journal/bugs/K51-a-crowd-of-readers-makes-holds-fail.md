@@ -1,6 +1,6 @@
 # K51. A crowd of the feed's readers makes holds fail
 
-**Expected to fail:** TestTheFeedsReadersFailNoHoldOfNodesThatShareCores. **It is mended for listings.**
+**Expected to fail:** TestTheFeedsReadersFailNoHoldOfNodesThatShareCores.
 
 **Found by** a model that listed the failures which the journal and the documents already showed.
 
@@ -21,11 +21,12 @@ We gave the sender and the readers a process and a core each, and the nodes two 
 1. A listing counted as one small read for credit, and paid nothing from the feed's share.
 2. That share is a quarter of the processors that a node may use. Three nodes on two cores give the readers three quarters.
 
-**Fix, of the first.** Every `SCAN` and `SCANV` pays from the share. It pays for a full page before it reads, and gets back what it has not used. One whose turn comes after 2 s is refused, so that no work is done for clients that have given up.
+**A fix of the first was built, as 32ad4310, and taken back.** Every `SCAN` and `SCANV` paid from the share: for a full page before it read, with a refund. One whose turn came after 2 s was refused.
 
 **Cost.** That crowd listed 0.4 million keys a second on two cores, where it had 1.5 to 1.9. A sixth of its `SCANV`s were `REFUSED`, where none had been.
 
-**Test.** TestListingsBeyondTheFeedsShareReachNoReplica fails without the fix.
+**Why it was taken back** (ward-2). A model that tested it found that a listing holds up its connection, so the waits added up. Beside a crowd, a pipeline with eight small listings took up to 11.8 s, against 0.3.
+And 20 of 20 holds behind listings got `unknown` from the Node package, with no fault. That is worse than true refusals. A next try must refuse at once what would have to wait.
 
 **Left.** The marked test has the second cause: 37,000 to 61,000 holds failed in three runs, and none without readers. A share that shrinks while the node is starved was not built.
 A crowd behind many proxies, and one on a node with many cores, were not measured.

@@ -189,19 +189,12 @@ func (f *follower) readReplica() (page feed.Page, served bool) {
 
 // readFeed makes one linearizable read of a group's feed.
 func (s *Server) readFeed(g cluster.GroupID, p command.Page, limit int, waited time.Duration) (page feed.Page, served bool) {
-	q := command.NewPage(nil, command.Changes, p)
-	q.SetLimit(limit)
-	r := s.readPage(g, q, waited)
-	return r.Items.First().Value, !r.Refused
-}
-
-// readPage makes one linearizable read, and returns it once it is finished.
-func (s *Server) readPage(g cluster.GroupID, q command.Query, waited time.Duration) *request.Request {
 	done := make(awaited, 1)
-	r := &request.Request{Kind: request.Read, Group: g, Slot: noSlot, Waited: waited, Owner: done, Query: q}
+	r := &request.Request{Kind: request.Read, Group: g, Slot: noSlot, Waited: waited, Owner: done, Query: command.NewPage(nil, command.Changes, p)}
+	r.Query.SetLimit(limit)
 	s.backend.Submit([]*request.Request{r})
 	<-done
-	return r
+	return r.Items.First().Value, !r.Refused
 }
 
 // awaited is the Owner of one request, for which a goroutine waits.

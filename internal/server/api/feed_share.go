@@ -1,7 +1,6 @@
 package api
 
 import (
-	"math"
 	"sync"
 	"time"
 
@@ -14,7 +13,6 @@ const (
 	pageByteTime   = 8 * time.Nanosecond
 	entryTime      = 500 * time.Nanosecond  // for a replica to look through an entry's changes
 	longSearchTime = 200 * time.Microsecond // and through as many as it will for one page
-	listedItemTime = 500 * time.Nanosecond  // to list a key, and again for its value
 )
 
 const (
@@ -44,22 +42,14 @@ func (s *feedShare) setUp(processors int) {
 }
 
 // pay returns once the share has had time for work that took cost. In the queue, that counts weight times.
-func (s *feedShare) pay(cost time.Duration, weight int) { s.payWithin(math.MaxInt64, cost, weight) }
-
-// payWithin is pay for work that has yet to be done. It pays nothing if its turn comes only after limit.
-func (s *feedShare) payWithin(limit, cost time.Duration, weight int) (paid bool) {
-	began := time.Now()
+func (s *feedShare) pay(cost time.Duration, weight int) {
 	if s.use(0) > -feedBurst/2 { // the other half is for the queue, so that no reader passes it while it is long
 		s.queue.take(weight * int(cost))
 		defer s.queue.give()
 	}
-	if time.Since(began) > limit {
-		return false
-	}
 	if debt := s.use(cost); debt >= time.Millisecond {
 		time.Sleep(debt)
 	}
-	return true
 }
 
 // use takes cost from the share, and returns for how long that has been used in advance.

@@ -60,8 +60,7 @@ func (c *conn) startList(s scanStep, slot int, p command.Page) error {
 	c.barrier()
 	k := c.newPageCall(c.groupOf(slot), command.NewPage(nil, command.List, p), command.PageBytes, s.listForm)
 	k.kept = len(s.pattern)
-	k.request().Query.SetLimit(k.reserve)
-	c.startListing(k, s.count)
+	c.startAlone(k)
 	return nil
 }
 
