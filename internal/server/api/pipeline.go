@@ -73,7 +73,8 @@ type pipeline struct {
 	inputWaits  bool // and the lookahead is full, so the client may be blocked in a write
 	broken      bool // replies can no longer be sent
 
-	revoked atomic.Bool // no more calls are run; see Server.EndRevoked
+	revoked   atomic.Bool // no more calls are run; see Server.EndRevoked
+	revokedAt time.Duration
 
 	// The driver heeds these.
 	quit         bool // execute nothing more

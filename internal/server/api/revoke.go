@@ -49,7 +49,9 @@ func (s *Server) EndRevoked() {
 	s.eachConn(func(c *conn) {
 		c.mu.Lock()
 		revoke := slices.ContainsFunc(c.grants, lost) && !c.revoked.Swap(true)
-		c.quit = c.quit || revoke
+		if revoke {
+			c.quit, c.revokedAt = c.quit || !c.wrotePlainly, s.uptime() // see stop.go
+		}
 		c.mu.Unlock()
 		if !revoke {
 			return

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/tallyhoe/verdict/internal/network/auth"
 )
@@ -82,4 +83,18 @@ func TestARoleThatIsGivenBackReachesOpenConnections(t *testing.T) {
 	c.script("SET a 1 -> OK\nRESET -> RESET\nSET a 2 -> -NOAUTH…\nAUTH ann ann -> OK")
 	setRole("reader")
 	c.want(hungUp)
+}
+
+func TestARevocationAnswersTheRestOfAPipeline(t *testing.T) {
+	r, _, setRole := startWithUsers(t)
+	c := r.dial()
+	began := time.Now()
+	c.script("AUTH ann ann -> OK\nINCR a -> 1")
+	setRole("")
+	for range 3 {
+		if reply := c.do("INCR a"); reply != "-"+string(errRevoked) && time.Since(began) < revokedLinger/2 {
+			t.Fatalf("the rest got %q, so a library would send all again", reply)
+		}
+	}
+	r.dial().script("AUTH bob bob -> OK\nGET a -> 1")
 }

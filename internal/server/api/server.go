@@ -244,7 +244,7 @@ func (s *Server) Shutdown(ctx context.Context) error {
 	s.unlessStopping(func() {
 		s.patientUntil = s.uptime() + busyClient
 		if deadline, ok := ctx.Deadline(); ok {
-			s.patientUntil = deadline.Sub(s.started) - linger - 2*recheckEvery
+			s.patientUntil = deadline.Sub(s.started) - timeToClose
 		}
 		s.stopping.Store(true)
 		for _, l := range s.listeners {
