@@ -196,8 +196,21 @@ func TestAWriteBehindABlockWaitsForASignOfItsClient(t *testing.T) {
 	}
 }
 
-// The pipeline is served steadily, and has no end.
 func TestALibrarysPipelineHasOneTimeoutHoweverLongItIs(t *testing.T) {
+	if servedForTwoTimeouts(t, "HELLO", 2) {
+		t.Error("the pipeline was served for two timeouts")
+	}
+}
+
+func TestTheLongPipelineOfALibraryWithoutAGreetingHasOneTimeout(t *testing.T) {
+	open := mark.OpenBugAtTimes(t, "gateway-5", "was served for")
+	if servedForTwoTimeouts(t, "PING") {
+		open.Error("the pipeline was served for two timeouts")
+	}
+}
+
+// servedForTwoTimeouts sends a pipeline that is served steadily, and has no end.
+func servedForTwoTimeouts(t *testing.T, greeting ...any) bool {
 	if runtime.GOOS != "linux" {
 		t.Skip("the sizes are those of Linux's buffers")
 	}
@@ -205,8 +218,7 @@ func TestALibrarysPipelineHasOneTimeoutHoweverLongItIs(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, local.Config{Nodes: 1})
 	conn := dial(t, startSidecar(t, c, "--timeout", "1s").addr)
-	open := mark.OpenBugAtTimes(t, "gateway-5", "was served for")
-	conn.do("HELLO", 2)
+	conn.do(greeting...)
 	commands := strings.Repeat("SET n "+strings.Repeat("v", 1000)+"\r\nSTRLEN n\r\n", 1000)
 	go func() {
 		for err := error(nil); err == nil; {
@@ -218,8 +230,44 @@ func TestALibrarysPipelineHasOneTimeoutHoweverLongItIs(t *testing.T) {
 		reply, err := conn.receive()
 		must(t, err)
 		if isError(reply, "NOTAPPLIED") || isError(reply, "REFUSED") || isError(reply, "NOTREADY") {
-			return
+			return false
 		}
 	}
-	open.Error("the pipeline was served for two timeouts")
+	return true
+}
+
+// A shared connection has 1.5 MB unanswered at all times, and the proxy's reader waits at each MGET.
+func TestASteadyStreamWithABacklogIsNoPipeline(t *testing.T) {
+	mark.Large(t)
+	t.Parallel()
+	c := startCluster(t, local.Config{Nodes: 1})
+	conn := dial(t, startSidecar(t, c).addr)
+	conn.do("HELLO", 2)
+	const writes = 50
+	commands := strings.Repeat("SET n "+strings.Repeat("v", 1000)+"\r\n", writes) + "MGET a b\r\n"
+	sent := make(chan time.Time, 30)
+	go func() {
+		defer close(sent)
+		for began := time.Now(); time.Since(began) < 5*time.Second; {
+			sent <- time.Now()
+			io.WriteString(conn, commands)
+		}
+	}()
+	served, refused, slowest := 0, 0, time.Duration(0)
+	for at := range sent {
+		for range writes + 1 {
+			reply, err := conn.receive()
+			must(t, err)
+			if reply == "OK" {
+				served++
+			} else if _, isRead := reply.([]any); !isRead && !isError(reply, "NOTAPPLIED no-leader") { // a pause may end a lease
+				refused++
+			}
+		}
+		slowest = max(slowest, time.Since(at))
+	}
+	t.Logf("%d were served and %d refused; the slowest took %v", served, refused, slowest)
+	if refused > 0 && slowest < time.Second {
+		t.Fail()
+	}
 }

@@ -1,6 +1,6 @@
 # gateway-5. A pipeline's timeouts added up, and go-redis ran it twice
 
-**Mended for pipelines of up to 1 MiB.**
+**Mended for pipelines of up to 1 MiB, and for longer ones of a library that introduces itself.**
 
 **Found by** a model that tested the clients and the proxy of d0d74786.
 
@@ -31,15 +31,28 @@ The proxy's receive buffer is now fixed, since Linux may grow it to 32 MiB, and 
 | 1,000,000 `INCR`s of one key | 3.4 s | 3.6 s |
 | 25,000 `SET`s of 4 KB | 1.3 s | 0.9 s |
 
-**What remains.** A pipeline of several MiB that is served steadily can outlast a library's timeout. The library's resend is then a new write, as in [history-16](history-16-the-guide-let-libraries-resend.md).
+**What remained.** A pipeline of several MiB that is served steadily could outlast a library's timeout. The library's resend is then a new write, as in [history-16](history-16-the-guide-let-libraries-resend.md).
 
 We built a fix: on a connection that had sent `HELLO` and a plain write, a burst had one timeout however long it was. It refused such tails, and was [taken back](cuts-1-one-hiccup-refused-a-stream-for-good.md).
 A shared connection with 8,000 commands in flight also never lets its socket run empty. After 2.5 s, a healthy cluster refused all of its commands for good, though none was older than 0.3 s.
 
-**Why no rule can serve both.** The two clients send the same bytes at the same times. They differ only in whether they read the replies, and TCP hides that until the client's buffer is full, which takes about 25,000 `OK`s.
-Nor does a server know its client's timeout. Refusing once that buffer is seen to be full would catch pipelines of small commands, and was not tried.
+**The second design.** We had argued that no rule can serve both, since they send the same bytes at the same times. But that holds only while both get replies. Without replies, the stream stops and the pipeline goes on.
+So a library's input has one date while it comes faster than it is read (`arrival/flood.go`). Once that is over 1 MiB and 400 ms, the proxy holds its replies and reads ahead, up to 16 MiB, until 40 ms pass in silence (`api/lull.go`). Only what follows gets a new date.
+
+These are go-redis's defaults, with holds between two-slot `MGET`s, in one run each on four shared cores:
+
+| Pipeline | Before | After |
+|---|---|---|
+| 4 MB, over TCP and a Unix socket | 4.0 and 4.9 s | 3.3 and 3.3 s |
+| 40 MB | timed out and was resent for 20 s | 4.0 and 4.4 s, and ran once |
+
+**Its cost.** A stream that always has a backlog pauses for 40 ms in every 400 or more. Its commands can count as twice as old as they are. One with 4 MB in flight and replies after about a second had no refusal in three runs.
+
+**What is open.** A library without a greeting looks like `redis-cli --pipe`, whose bulk loads must be served. And refusing takes time too, so a still larger pipeline, or one on a slow link, can outlast any timeout.
 
 **Tests.** TestEveryPieceOfAPipelineIsTimedFromWhenItCame. For the ledger, TestInputThatWaitsUnreadIsTimedFromItsOwnArrival and TestABulkLoadIsTimedFromWhenItsLastMegabyteBegan.
 TestADelayCoversWaitsThatOverlap went with its mechanism; TestAPipelinesTimeoutsDoNotAddUpInAProxy keeps its scenario.
 
-**Expected to fail:** TestALibrarysPipelineHasOneTimeoutHoweverLongItIs
+For the second design, TestALibrarysPipelineHasOneTimeoutHoweverLongItIs, which was expected to fail, and TestASteadyStreamWithABacklogIsNoPipeline.
+
+**Expected to fail:** TestTheLongPipelineOfALibraryWithoutAGreetingHasOneTimeout

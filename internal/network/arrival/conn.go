@@ -41,6 +41,7 @@ type Conn struct {
 	net.Conn
 	BeforeWait func() // is called before the reader waits for anything but input
 	Timed      bool   // [Conn.Came] will be asked
+	MayResend  bool   // its client may send a slow pipeline again, so that has one date however long it is
 	Encrypted  bool   // the input ends with an alert of TLS, which only the reader can see
 
 	watch  *Watch
@@ -53,6 +54,7 @@ type Conn struct {
 	burst   burst
 	came    time.Duration // like sent, by the ledger
 	ledger  ledger
+	flood   flood
 
 	empty      time.Duration // when the socket was last known to be empty
 	segments   uint32        // so many had been read by then, at least
@@ -151,17 +153,22 @@ func (c *Conn) noteInput(n int, filled bool) {
 	} else if now-c.longWait.to > lease.Bound {
 		c.longWait = longWait{}
 	}
+	var waited time.Duration
 	if !b.open {
 		*b = burst{date: c.firstArrival(now)}
-		c.ledger.date = max(c.ledger.date, b.date)
+		c.ledger.date, waited = max(c.ledger.date, b.date), now-c.awaited
 		if now < c.stale {
 			b.date = lease.Past
 		}
 		b.nextDate = b.date
 		c.presence.note(b.date)
 	}
+	c.flood.add(n, c.ledger.date, waited, now)
 	if c.advance || !c.begun {
 		c.sent, c.came, c.advance = b.date, c.ledger.date, false
+		if c.isLongFlood() {
+			c.came = c.flood.date
+		}
 	}
 	c.lastRead, c.left, c.awaited, c.unattended = now, now, 0, false
 

@@ -72,6 +72,9 @@ func (c *Conn) Came() time.Duration { return c.came }
 // markBacklog sees to it that input which comes later does not count as older than now.
 func (c *Conn) markBacklog(now time.Duration) {
 	unread := c.kernel.Unread()
+	if unread == 0 && now-c.lastRead >= Lull {
+		c.flood = flood{}
+	}
 	backlog := unread
 	if c.burst.open {
 		backlog += c.burst.bytes
