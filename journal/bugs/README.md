@@ -519,6 +519,7 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [seller-1. Node's `finishCarts` broke carts with a key that is not UTF-8](seller-1-node-damaged-a-carts-keys.md)
 - [seller-2. After an interrupted call, Python gave the next caller its reply](seller-2-a-reply-went-to-the-next-caller.md)
 - [seller-3. A repeated cart refunded tickets that it had sold](seller-3-a-sold-part-was-voided.md)
+- [sight-1. Plain load can make a client seem to have gone](sight-1-plain-load-hides-a-client.md) **open**
 - [spared-1. A new leader that freezes is spared until the leases have ended](spared-1-a-frozen-new-leader-outlasts-the-leases.md) **open**
 - [starved-1. Starved nodes took each other for gone](starved-1-slow-was-taken-for-cut-off.md)
 - [state-1. The outcomes of releases had no bound](state-1-releases-had-no-bound.md)
