@@ -62,9 +62,13 @@ The pool is the same. Selling Y leaves half a cart in the second case, and relea
 **A lock is left beside a refunded seat.** A cart of seats X and Y is sold, X is refunded, and Y's group goes back to its lock. Either Y was refunded too, or she kept it.
 Releasing the lock sells her seat twice in the second case, and selling it leaves half a cart in the first. The lock stays, since it harms nobody who has paid.
 
+**A refund that is partly lost cannot even be named.** A refund is a plain write in each group. If the seats' groups lose it and the pool's keeps it, the keys are those of a paid cart beside another buyer's refund.
+That holds whether the seats are back at `sold` or at their locks, which the repair then sells, as [ward-1](ward-1-the-repair-sold-a-refunded-carts-holds.md)'s tester showed. The call says `sold`, as it does for any refunded cart.
+Keeping all such locks (argued) would strand paid carts, also after an ordinary restore, and would not help seats that are back at `sold`.
+
 **Why no other protocol helps.** A sale that spans groups is acknowledged in each, and any one of them may lose its share. Taking the other groups back to the same instant would lose acknowledged writes in groups that kept their majority.
 
-Until such a cart is settled by the record of orders, a repeated call says `pending`, and never a false `sold` or `void`.
+Until a named cart is settled by the record of orders, a repeated call says `pending`, and never a false `sold` or `void`.
 The repair notices a cart without notes only if it is open or locked. A repeated call notices it too.
 
 ## Tests
