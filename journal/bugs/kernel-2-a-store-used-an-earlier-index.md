@@ -10,4 +10,6 @@ Besides, `for p = 0.3, 0.3` ran once and in Redis never, and `table.insert(t, 0,
 **Fix,** from level 10. All such places now share one type, `operand`. In a multiple assignment, a variable that a later target sets is copied, as in Lua. A loop starts from `init - step + step`.
 `table.insert` below 1 is an error: Lua would move every key from there up, which no script can want.
 
+**Left** (ward-3). A model that tested the fix found that `t[i], t[f()], i = 7, 8, 9` and `t[true and i] = f()` still differ. Lua's manual leaves that order undefined, and Redis's follows from how its compiler folds constants. The reference now lists it.
+
 **Test.** Seven more cases of TestScriptsGiveRedissAnswerOrAnError. Six fail without the fix.
