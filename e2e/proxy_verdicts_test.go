@@ -173,3 +173,42 @@ func TestNoScriptOfACaughtPipelineRunsLongAfterTheElection(t *testing.T) {
 		open.Errorf("%d scripts ran after the election", late)
 	}
 }
+
+func TestAHandoverRefusesNoQuickScriptThatHasALoop(t *testing.T) {
+	mark.Large(t)
+	open := mark.OpenBugAtTimes(t, "encore-1", "scripts were refused")
+	o := operate(t, local.Config{Nodes: 3, Groups: 1, Zones: []string{"a", "b", "c"}})
+	conn, ran, refused := dial(t, o.Addrs()[0]), 0, 0
+	eventually(t, "a plain write is served", func() bool { return conn.do("SET", "n", 0) == "OK" })
+	const scripts = 100_000
+	pipeline := func() {
+		var sending sync.WaitGroup
+		sending.Go(func() {
+			for range scripts {
+				conn.send("EVAL", "for _, key in ipairs(KEYS) do return redis.call('INCR', key) end", 1, "n")
+			}
+			conn.flush()
+		})
+		for range scripts {
+			reply, err := conn.receive()
+			must(t, err)
+			if isError(reply, "NOTREADY") {
+				refused++
+				continue
+			}
+			ran++
+			same(t, reply, ran)
+		}
+		sending.Wait()
+	}
+	for i, zone := range []string{"a", "b", "c"} {
+		o.run("prefer", zone)
+		eventually(t, "that zone leads", func() bool {
+			pipeline()
+			return o.status().Nodes[i].Leaders == 1
+		})
+	}
+	if refused > 0 {
+		open.Errorf("%d scripts were refused", refused)
+	}
+}

@@ -32,7 +32,16 @@ Now [a node reads such writes without credit](../208-a-deadline-in-every-queue.m
 A trace showed one way: a read had ended exactly between two commands, so the rest looked new. So once a connection's script is caught, those that follow within two timeouts are too, until it has been answered ([why](caught-2-new-scripts-were-refused-after-a-failover.md)). Plain scripts are included.
 The marked test then passed 59 times of 60 with the last two forms of that rule, beside other clusters on the same three cores. The failure was not traced. TestPlainScriptsStayCaughtThoughTheirInputRunsOutForAMoment holds the rule.
 
-**What is open.** A node that does not get to a script within those two timeouts runs it, as a starved one may. See also [ledger-2](ledger-2-late-behind-scripts-on-a-tagged-connection.md).
+**Traces then showed more ways,** with six clusters at once on three cores. Each row's runs have the changes of the rows above it.
+
+| Failures | Cause | Change | Test |
+|---|---|---|---|
+| 3 of 60 | The scripts that were really caught had been answered, which ended the rule. But they had been cancelled, not served. | A cancelled script marks those behind it. So does one that is open, and was read without credit. | TestScriptsBehindACancelledOneAreCaught, TestScriptsStayCaughtWhileOneThatHadNoCreditIsOpen |
+| 3 of 180 | The node got to the rest 452 to 775 ms after the election. | Scripts that may be long stay caught for ten timeouts, if it has not caught up with their connection. | TestScriptsStayCaughtAtANodeThatGetsToThemLate |
+| 2 of 180 | Inferred: they were read while the API's map named no leader, but the origin had one. | Those are marked too. | TestAScriptThatIsReadWithoutALeaderIsCaughtByWhicheverTermComes |
+| 0 of 180 | | | |
+
+**What is open.** By reading, a node still runs scripts that it does not get to within ten timeouts. It also runs those that reach it after their connection has run dry, if two timeouts have passed or all earlier ones have committed. See also [ledger-2](ledger-2-late-behind-scripts-on-a-tagged-connection.md).
 
 **What else was considered.**
 

@@ -101,7 +101,7 @@ func (ws *writes) noteIfCaught(p *proposal) {
 
 // wasUnread reports whether the present term's election has caught req in its connection.
 func (ws *writes) wasUnread(req *request.Request) bool {
-	return req.CaughtBy != 0 && req.CaughtBy == ws.view.Term
+	return req.CaughtBy != 0 && req.CaughtBy == ws.view.Term || req.CaughtBy == request.EndlessTerm
 }
 
 // inBacklog reports whether req came before the election, if only to its connection, or before a later cutoff.

@@ -38,7 +38,7 @@ type Request struct {
 	Credited bool          // Write with FailFast: it counts against a credit that its client keeps for the group
 	Term     uint64        // Write with FailFast: the fence, or 0 for any one term. Fate: the term asked about
 	Since    uint64        // Write: a term that the caller knew before the first attempt under ID, or 0
-	CaughtBy uint64        // Write: a term at whose election it probably waited unread in its connection, or 0
+	CaughtBy uint64        // Write: a term at whose election it probably waited unread in its connection, EndlessTerm if that is not known yet, or 0
 	Query    command.Query // Read
 	Joined   int32         // Read: how many commands share the query, besides the first
 	Parts    []*Request    // Write, if it is a sequence

@@ -1,6 +1,8 @@
 package api
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -8,6 +10,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/model/request"
+	"github.com/tallyhoe/verdict/internal/model/syntax"
 )
 
 func TestPlainScriptsStayCaughtThoughTheirInputRunsOutForAMoment(t *testing.T) {
@@ -39,5 +42,104 @@ func TestNewScriptsAreNotCaughtOnceABacklogHasBeenServedInTime(t *testing.T) {
 			t.Errorf("a script is caught by term %d, want %d", r.CaughtBy, want)
 		}
 		c.intake.behindSince = c.now
+	}
+}
+
+const loopingScript = "for i = 1, 60000 do end"
+
+// behindAtAnElection returns a connection that had input unread at an election, and a function that has it read a plain script so long afterwards.
+func behindAtAnElection(t *testing.T) (*conn, func(source string, after time.Duration, next decision) (caught bool)) {
+	const elected = time.Second
+	c := &conn{server: new(Server)}
+	c.server.elections.note(&cluster.Map{Groups: []cluster.Group{{Leader: 1, Term: 3}}}, election{elected, leastTimeout})
+	c.intake.behindSince, c.calls = elected-1, 1
+	return c, func(source string, after time.Duration, next decision) bool {
+		words := [][]byte{[]byte("eval"), []byte(source), []byte("1"), []byte("n")}
+		w, err := syntax.Named(words[0]).Write(nil, words)
+		must(t, err)
+		c.client.command, _ = lookup(words)
+		c.now = elected + after
+		r := request.Request{Kind: request.Write, Write: w}
+		c.takeUnread(&r, next)
+		return r.CaughtBy != 0
+	}
+}
+
+func TestAnElectionLeavesPlainScriptsAloneThatCannotBeLong(t *testing.T) {
+	for source, want := range map[string]bool{
+		"return redis.call('INCR', KEYS[1])": false,
+		"if redis.call('get', KEYS[1]) == ARGV[1] then return redis.call('del', KEYS[1]) end return redis.error_reply('taken before')": false,
+		loopingScript:                                       true,
+		"while(true)do end":                                 true,
+		"repeat until false":                                true,
+		"local function f() return f() end f()":             true,
+		"return #ARGV[1]:rep(1e6)":                          true,
+		"return cjson.decode(redis.call('GET', KEYS[1]))":   true,
+		strings.Repeat("redis.call('INCR', KEYS[1]) ", 500): true,
+	} {
+		if _, read := behindAtAnElection(t); read(source, leastTimeout, wait) != want {
+			t.Errorf("%.60q is caught: %v", source, !want)
+		}
+	}
+}
+
+func TestScriptsStayCaughtWhileOneThatHadNoCreditIsOpen(t *testing.T) {
+	c, read := behindAtAnElection(t)
+	for i := range 5 {
+		if !read(loopingScript, leastTimeout, wait) {
+			t.Fatalf("script %d is not caught", i)
+		}
+		c.intake.behindSince = c.now
+	}
+}
+
+func TestScriptsStayCaughtAtANodeThatGetsToThemLate(t *testing.T) {
+	c, read := behindAtAnElection(t)
+	if !read(loopingScript, 4*leastTimeout, take) {
+		t.Error("a script that has waited since the election is not caught")
+	}
+	c.intake.behindSince = c.now
+	if read(loopingScript, 4*leastTimeout, take) {
+		t.Error("a script is caught after the node has caught up")
+	}
+}
+
+func TestScriptsBehindACancelledOneAreCaught(t *testing.T) {
+	r := start(t)
+	var caught []uint64
+	r.with(func() {
+		r.override = func(r *request.Request) {
+			r.Outcome, caught = outcome.Refusal(outcome.Cancelled), append(caught, r.CaughtBy)
+		}
+	})
+	c := r.dial()
+	c.expect("PING", "PONG")
+	m := cluster.Map{Groups: slices.Repeat([]cluster.Group{{Leader: 1, Term: 99}}, testGroups)}
+	r.elections.note(&m, election{r.uptime(), time.Hour})
+	c.expect("EVAL while(true)do(f)()end 1 a", "-NOTREADY …")
+	c.expect("EVAL while(true)do(f)()end 1 a", "-NOTREADY …")
+	r.with(func() {
+		if !slices.Equal(caught, []uint64{0, 99}) {
+			t.Errorf("they are caught by the terms %v", caught)
+		}
+	})
+}
+
+func TestAScriptThatIsReadWithoutALeaderIsCaughtByWhicheverTermComes(t *testing.T) {
+	r := start(t)
+	r.editMap(func(m *cluster.Map) { m.Groups[cluster.GroupOf(cluster.Slot([]byte("a")), testGroups)].Leader = 0 })
+	eventually(t, "the server has that map", func() bool {
+		return slices.ContainsFunc(r.latest.Load().Groups, func(g cluster.Group) bool { return g.Leader == 0 })
+	})
+	caught := make(chan uint64, 1)
+	r.with(func() {
+		r.override = func(r *request.Request) {
+			r.Outcome = outcome.Refusal(outcome.Cancelled)
+			caught <- r.CaughtBy
+		}
+	})
+	r.dial().expect("EVAL while(true)do(f)()end 1 a", "-NOTREADY …")
+	if term := <-caught; term != request.EndlessTerm {
+		t.Errorf("it is caught by term %d", term)
 	}
 }

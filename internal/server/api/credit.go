@@ -38,7 +38,9 @@ func (c *conn) awaitCredit(k *call) bool {
 	free, next := false, take
 	decided := func() bool {
 		free, next = c.server.latest.Load().Groups[r.Group].Leader == 0 && !in.resending(c.now), take
-		if !free {
+		if free {
+			c.takeLeaderless(r)
+		} else {
 			next = in.decide(c.now, r, 0)
 		}
 		if next != take && c.loads != nil {

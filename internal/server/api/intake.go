@@ -37,13 +37,14 @@ type intake struct {
 	period              int64         // see gate.observe
 	unread              time.Duration // for how long the latest input waited for a loop, which is a part of the node's queue
 
-	behindSince  time.Duration // when the first request was read since the input last ran out between two commands, or zero
-	scriptCaught time.Duration // when it last read a script that an election had caught
-	followers    int           // scripts that have counted as caught only for following such a one
-	waitingSince time.Duration // when input was first left waiting, or zero if it has since been emptied
-	resends      int
-	resent       time.Duration // the latest
-	stormEnds    time.Duration
+	behindSince     time.Duration // when the first request was read since the input last ran out between two commands, or zero
+	scriptCaught    time.Duration // when it last read a script that an election had caught
+	scriptCancelled time.Duration // when one of its scripts was last answered so
+	followers       int           // scripts that have counted as caught only for following such a one, and had credit
+	waitingSince    time.Duration // when input was first left waiting, or zero if it has since been emptied
+	resends         int
+	resent          time.Duration // the latest
+	stormEnds       time.Duration
 }
 
 // A decision is what to do with a request that has been read.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/command"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/model/request"
 	"github.com/tallyhoe/verdict/internal/network/resp"
 	"github.com/tallyhoe/verdict/internal/sys/prefetch"
@@ -230,6 +231,9 @@ func (p *pipeline) collect(k *call) {
 		return
 	}
 	p.logIfSlow(k)
+	if k.request().Outcome.Reason == outcome.Cancelled && k.command != nil && k.command.script != noScript {
+		p.intake.scriptCancelled = p.now
+	}
 	if k.block > 0 {
 		p.blockedUntil, p.mayHaveLeft = min(p.now, p.now-k.waited()+k.block), true
 	}
