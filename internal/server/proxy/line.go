@@ -23,8 +23,7 @@ type line struct {
 	first [1]*request.Request // the queue's memory, for most lines
 	batch batch
 
-	most    int // requests in the next batch
-	recalls int // so many at the front are parts of a sequence that was performed, and whose transcript is lost
+	most int // requests in the next batch
 
 	cutoff time.Duration // when a batch was last cancelled for lack of time; what had come by then has no more
 	served bool          // the last batch met a leader, if only one that was too busy
@@ -66,10 +65,6 @@ func (l *line) sendNext(now time.Duration) {
 		return
 	}
 	b := &l.batch
-	recall := l.recalls > 0
-	if recall {
-		l.recalls, l.most = l.recalls-1, 1
-	}
 	b.reqs = append(b.reqs[:0], l.queue[:together(l.queue, l.most)]...)
 	l.table.mu.Unlock()
 
@@ -79,10 +74,6 @@ func (l *line) sendNext(now time.Duration) {
 	}
 	if isFetch(b.reqs[0]) {
 		b.deadline = b.up.fetchDeadline(b.reqs[0].Came, now)
-	}
-	if recall {
-		b.recall()
-		return
 	}
 	if i := slices.IndexFunc(b.reqs, l.overdueAt(now)); i == 0 {
 		b.reqs, b.deadline = b.reqs[:1], now

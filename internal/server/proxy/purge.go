@@ -23,7 +23,7 @@ type purge struct {
 
 // purgeDue begins a purge if that is due, and reports whether it did. The table's lock is held, and if so it releases that.
 func (l *line) purgeDue(now time.Duration) bool {
-	if l.purge != nil || l.recalls > 0 || !canBePurged(l.queue[0]) || l.batch.up.engine.Level() < cluster.PurgeLevel {
+	if l.purge != nil || !canBePurged(l.queue[0]) || l.batch.up.engine.Level() < cluster.PurgeLevel {
 		return false
 	}
 	n := max(l.caughtAndDue(now), l.outOfTime(now))

@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"cmp"
+	"sync/atomic"
 
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
@@ -48,7 +49,7 @@ func (b *batch) endAll(sequence engine.Report, o outcome.Outcome) {
 	b.line.done(len(b.reqs))
 }
 
-// answerParts finishes the parts that a sequence has performed. Without a transcript, it has the line recall them.
+// answerParts finishes the parts that a sequence has performed. Without a transcript, it recalls them.
 func (b *batch) answerParts(report engine.Report, transcript []byte) {
 	performed, rest := b.reqs[:b.sequence.Result.N], command.Transcript(transcript)
 	for i, part := range performed {
@@ -57,8 +58,7 @@ func (b *batch) answerParts(report engine.Report, transcript []byte) {
 		}
 	}
 	if len(rest) == 0 {
-		b.line.recalls = len(performed)
-		b.line.done(0)
+		b.recall(performed)
 		return
 	}
 	request.GiveResponses(performed, rest)
@@ -75,17 +75,37 @@ func (b *batch) answerParts(report engine.Report, transcript []byte) {
 	b.line.done(len(performed))
 }
 
-// recall finishes one part whose answer was lost with its transcript. The table of outcomes
-// has a write's. A read that was made again could show a later write, so it is refused.
-func (b *batch) recall() {
-	part := b.reqs[0]
-	if part.Kind == request.Read {
-		b.finishRead(part, false)
-		b.line.done(1)
-		return
+// recall finishes the parts whose answers were lost with their transcript. The table of outcomes has the writes'. Those are
+// all asked for at once, since a round for each would outlast the timeout. A read that was made again could show a later write, so it is refused.
+func (b *batch) recall(parts []*request.Request) {
+	reports := make([]engine.Report, len(parts))
+	var left atomic.Int32
+	left.Store(1) // for this function
+	answered := func() {
+		if left.Add(-1) > 0 {
+			return
+		}
+		for i, part := range parts {
+			if isWrite(part) {
+				b.finishWrite(part, reports[i], nil)
+			} else {
+				b.finishRead(part, false)
+			}
+		}
+		b.line.done(len(parts))
 	}
-	b.send(b.up.engine.Now(), lookUp(part.ID, 0), func(b *batch, report engine.Report, _ []byte) {
-		report.Err, report.Unexecuted = nil, false // they are not about the write
-		b.endSingle(report, nil)
-	})
+	now := b.up.engine.Now()
+	for i, part := range parts {
+		if !isWrite(part) {
+			continue
+		}
+		left.Add(1)
+		question := &batch{up: b.up, line: new(line), group: b.group, deadline: b.up.deadline(parts[0].Came, now)}
+		question.send(now, lookUp(part.ID, 0), func(_ *batch, report engine.Report, _ []byte) {
+			report.Err, report.Unexecuted = nil, false // they are not about the write
+			reports[i] = report
+			answered()
+		})
+	}
+	answered()
 }

@@ -33,6 +33,8 @@ type moodyNode struct {
 	mu        sync.Mutex
 	state     *kv.State
 	sequences int
+	gathers   int // after a sequence, so many of its parts must be asked about before any is answered
+	gathered  map[outcome.ID][]*request.Request
 	answers   []outcome.Status // to the writes in turn, which are then not executed; the last is repeated
 }
 
@@ -55,8 +57,25 @@ func (n *moodyNode) Submit(reqs []*request.Request) {
 		case request.Read:
 			r.Items = n.state.Read(r.Items, r.Query, n.state.Stopwatch())
 		}
-		r.Owner.Finished(r)
+		n.finish(r)
 	}
+}
+
+func (n *moodyNode) finish(r *request.Request) {
+	if n.gathers == 0 || r.Outcome.Position.Offset == 0 {
+		r.Owner.Finished(r)
+	} else if n.gathered[r.ID] = append(n.gathered[r.ID], r); len(n.gathered) == n.gathers {
+		n.release()
+	}
+}
+
+func (n *moodyNode) release() {
+	for _, reqs := range n.gathered {
+		for _, r := range reqs {
+			r.Owner.Finished(r)
+		}
+	}
+	n.gathers, n.gathered = 0, nil
 }
 
 func (n *moodyNode) now() int64 { return time.Now().Add(n.lead).UnixMilli() }
@@ -175,14 +194,38 @@ func startBackend(t *testing.T, n *moodyNode) *backend {
 		t.Fatal(err)
 	}
 	n.addr, n.state = l.Addr().String(), kv.New(0, kv.Heap, 1)
+	n.gathered = map[outcome.ID][]*request.Request{}
 	server := api.New(api.Config{})
 	server.Attach(1, n)
 	go server.Serve(l)
-	t.Cleanup(func() { server.Shutdown(context.Background()) })
+	t.Cleanup(func() {
+		n.mu.Lock()
+		n.release()
+		n.mu.Unlock()
+		server.Shutdown(context.Background())
+	})
 	e, err := engine.Dial(t.Context(), []string{n.addr}, engine.Options{Timeout: time.Minute, Patient: true, Encoded: true})
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(e.Close)
 	return &backend{upstream: upstream{engine: e, timeout: time.Minute, dates: readDates(e, time.Minute), counts: new(counts)}}
+}
+
+// The node answers no question about a part until it has them all, as if there were time for only one round.
+func TestTheWritesOfALostTranscriptAreRecalledInOneRound(t *testing.T) {
+	finished := make(owner, 20)
+	var reqs []*request.Request
+	for range cap(finished) {
+		w := command.NewTxn(nil, command.ReplySum).With(command.Step{Op: command.Add, Key: []byte("n"), N: 1})
+		reqs = append(reqs, &request.Request{Kind: request.Write, Write: w, Owner: finished})
+	}
+	b := startBackend(t, &moodyNode{forgets: true, gathers: len(reqs)})
+	b.upstream.timeout = 15 * time.Second
+	b.Submit(reqs)
+	for i := range reqs {
+		if r := <-finished; r.Outcome.Status != outcome.Committed || r.Outcome.Result.N != int64(i+1) {
+			t.Errorf("write %d got %v", i, r.Outcome)
+		}
+	}
 }
