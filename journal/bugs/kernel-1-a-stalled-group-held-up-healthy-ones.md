@@ -13,6 +13,10 @@ Groups that stall together, or are equally slow, overtake nothing. So they still
 
 **Considered, and not built.** Excusing any share that has been still for a timeout. If all disks stall, one more group is then admitted in each timeout, and meter-1 returns when they recover.
 
+**Result.** In the finder's script the slowest write takes 0.01 s, or 0.17 s if the `GETDEL` comes 80 ms after the `COPY`s.
+3,000 `COPY`s of 1 MB over 100 tags killed none of three nodes with 1.5 GiB. Their peaks were 781 to 843 MiB in two runs, against 760 to 850 before.
+With all disks frozen for the first 7 s, they were 777 to 855 MiB, against 643 to 724, in one run each.
+
 **Cost.** A heavy write of a healthy group, and the writes behind it, can still wait about 1.25 election timeouts and a round, each time that a stalled group takes the pool.
 Each set of groups that stalls at a time of its own may hold another 16 MiB and one write.
 
