@@ -71,3 +71,16 @@ func lateByClient(l lease.Lease) bool {
 	now := Now()
 	return l.Deadline(now, lease.Contact{Confirmed: now, Lapsed: lease.Past}) < now
 }
+
+func TestUnreadRepliesDoNotHideTheEndOfTLS(t *testing.T) {
+	client, accept := connect(t, "tcp")
+	c := accept()
+	c.Encrypted = true
+	io.WriteString(client, "a write, and an alert")
+	l := next(t, c, 1)
+	fill(c)
+	time.Sleep(overBound)
+	if !lateByClient(l) {
+		t.Error("the lease is still renewed")
+	}
+}
