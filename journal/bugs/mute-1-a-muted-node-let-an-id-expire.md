@@ -13,4 +13,4 @@ But it failed a story with full queues, since the node's own replica, whose wait
 
 **Cost.** With a retention period of under 20 s, a congested cluster replaces leaders and says `unknown` sooner, though never sooner than d0d74786. The default is five minutes.
 
-**Tests.** TestAMutedNodeAnswersBeforeItsIDExpires plays the seed. TestFullQueuesKeepNoWriteWaitingUntilItsIDExpires cuts off one follower, or two. Both tests fail without the fix.
+**Tests.** TestAMutedNodeAnswersBeforeItsIDExpires plays the seed. TestFullQueuesKeepNoWriteWaitingUntilItsIDExpires cuts off one follower, or two. Both tests fail without the fix. Seed 4042813 had the same failure, and passes with it.

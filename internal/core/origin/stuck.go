@@ -23,7 +23,7 @@ const (
 	leastStuck    = 3 * time.Second
 	stuckResends  = 4
 
-	// stuckBatch is how many proposals are dealt with in a tick. Their messages fit in one small packet.
+	// stuckBatch is how many proposals are dealt with at a time. Their messages fit in one small packet.
 	stuckBatch = 8
 )
 
@@ -33,9 +33,17 @@ type silence struct {
 	resends int
 }
 
+// A purge is a run of batches, each sent when the last is answered. Its cancellations go ahead of its
+// questions, so that no batch waits for a sync. If it halts, the next tick begins another from the front.
+type purge struct {
+	sent time.Duration
+	last uint64 // the serial of its latest cancellation
+	more bool   // the latest batch was full of them
+}
+
 func (ws *writes) endSilence() { ws.silence = silence{since: ws.w.Now.Running} }
 
-// cancelStuck is called at each tick.
+// cancelStuck is called at each tick, and when its last batch has been answered.
 func (ws *writes) cancelStuck() {
 	v := ws.view
 	if v.Leader == 0 || v.Leader == ws.w.Self || ws.w.Since(v.alive) > ws.w.ElectionTimeout || ws.silence.since < v.elected {
@@ -51,10 +59,9 @@ func (ws *writes) cancelStuck() {
 	default:
 		return
 	}
-	// The cancellations have a stream of their own, in which nothing waits for a forward that is missing.
-	voids := &message.Forward{Stream: ^ws.stream, Term: ws.term, Urgent: true}
+	ws.sendVoids(limit)
 	var question *message.Question
-	for serial := ws.first; serial < ws.next && len(voids.Proposals) < stuckBatch; serial++ {
+	for serial := ws.first; serial < ws.next; serial++ {
 		p := ws.at(serial)
 		if p == nil {
 			continue
@@ -68,15 +75,31 @@ func (ws *writes) cancelStuck() {
 		subject := p.subject(serial)
 		subject.Room = 0 // a response would be stuck in turn
 		question.Subjects = append(question.Subjects, subject)
-		if p.req.Kind == request.Write && p.sent {
-			voids.Proposals = append(voids.Proposals, message.Proposal{Serial: serial, ID: p.req.ID, Write: command.NewVoid(outcome.Cancelled), Since: p.req.Since})
-		}
-	}
-	if len(voids.Proposals) > 0 {
-		ws.w.Mark("write.stuck")
-		ws.w.Send(v.group, ws.route, voids)
 	}
 	if question != nil && len(question.Subjects) > 0 {
+		ws.purge.sent = ws.w.Now.Running
 		ws.w.Send(v.group, ws.route, question)
+	}
+}
+
+// sendVoids cancels the next few writes that have waited for limit.
+// The cancellations have a stream of their own, in which nothing waits for a forward that is missing.
+func (ws *writes) sendVoids(limit time.Duration) {
+	voids := &message.Forward{Stream: ^ws.stream, Term: ws.term, Prev: ws.purge.last, Urgent: true}
+	for serial := max(ws.first, ws.purge.last+1); serial < ws.next && len(voids.Proposals) < stuckBatch; serial++ {
+		p := ws.at(serial)
+		if p == nil || p.req.Kind != request.Write || p.term != ws.term {
+			continue
+		}
+		if !p.sent || ws.w.Since(p.arrived) < limit {
+			break // the leader would take none for a write that had been passed over
+		}
+		voids.Proposals = append(voids.Proposals, message.Proposal{Serial: serial, ID: p.req.ID, Write: command.NewVoid(outcome.Cancelled), Since: p.req.Since})
+		ws.purge.last = serial
+	}
+	ws.purge.more = len(voids.Proposals) == stuckBatch
+	if len(voids.Proposals) > 0 {
+		ws.w.Mark("write.stuck")
+		ws.w.Send(ws.view.group, ws.route, voids)
 	}
 }

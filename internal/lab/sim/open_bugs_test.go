@@ -114,7 +114,7 @@ func TestVerdictsArePromptThoughTheOtherVotersAreStarved(t *testing.T) {
 
 // As below, but with no election.
 func TestAWriteSoonFindsTheRelayThatCarriesIt(t *testing.T) {
-	tell(mark.OpenBug(t, "K31", "the write is answered"), 5, func(s *stage) {
+	tell(t, 5, func(s *stage) {
 		s.pass(2 * timeout)
 		s.lasting(setFor(&s.net.links[s.d.id][s.a.id].linkDelay, linkDelay{delay: 3 * time.Millisecond}))
 		for _, n := range []*node{s.a, s.b, s.c} {

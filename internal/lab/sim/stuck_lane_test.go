@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
 
@@ -147,4 +148,42 @@ func TestAWriteFindsTheSlowestRelayIfTheOthersAreStuck(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The relay that has carried one write carries the next at once.
+func TestFaultyRelaysDelayOnlyTheFirstWrite(t *testing.T) {
+	for name, begin := range map[string]func(*stage){
+		"before the relays": func(s *stage) { s.dropLarge(s.a, s.leader, s.b, s.c) },
+		"after the relays":  func(s *stage) { s.dropLarge(s.a, s.leader); s.dropLarge(s.b, s.leader); s.dropLarge(s.c, s.leader) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, 5, func(s *stage) {
+				s.withoutSuspicion()
+				s.pass(2 * timeout)
+				s.lasting(setFor(&s.net.links[s.d.id][s.a.id].linkDelay, linkDelay{delay: 3 * time.Millisecond}))
+				begin(s)
+				s.commitLarge(s.a, 1, 5*timeout)
+				s.commitLarge(s.a, 5*timeout, timeout/4)
+			})
+		})
+	}
+}
+
+func (s *stage) failOverBehindStuckLanes(backlog int) {
+	s.dropLarge(s.outsider, s.nodes...)
+	s.leader.crash(false)
+	writes := []*call{s.setLarge(s.outsider)}
+	for range backlog {
+		writes = append(writes, s.req(s.outsider, s.incr(0)))
+	}
+	s.successor()
+	s.promisedVerdicts(s.latestElection(), writes...)
+}
+
+func TestABacklogBehindStuckLanesIsCancelledInTime(t *testing.T) {
+	tell(t, 3, func(s *stage) { s.failOverBehindStuckLanes(200) })
+}
+
+func TestALongBacklogBehindStuckLanesIsCancelledInTime(t *testing.T) {
+	tellTimes(mark.OpenBug(t, "K31", lateVerdict), 1, 3, func(s *stage) { s.failOverBehindStuckLanes(1000) })
 }
