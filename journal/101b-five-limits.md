@@ -17,3 +17,4 @@ P2's two other cases may be mendable, and keep their marked tests and their line
 P5 is no true limit, and keeps its tests and its line too. A voter could take a snapshot's description first, acknowledge the tail, and keep its old log until the gap is filled.
 A model of that on the unchanged Raft library lost nothing in 1,200 random runs, with 46,000 commits that needed such a voter; dropping the old log failed 125.
 It was not built: the log on disk would need two bases, recovery and the proof would change, and such a voter could not count as mended. And P5 needs three of five voters down or behind at once.
+[A later attempt](bugs/P5-verdicts-wait-for-a-laggard.md#an-attempt-spurs) passed both tests, and was not safe enough to keep.

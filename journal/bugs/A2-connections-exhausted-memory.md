@@ -52,6 +52,10 @@ With a reader of 10 KB a second, none of them moved for 11.5 s. That stayed so w
 At 1 KB a second, nothing moved in the whole 20 s, with any of them. The client reads from its own kernel's buffer, and that kernel tells nobody. So a node can only close such a client, or never close a stalled one.
 The second lets any client that stalls deny large commands to all others for ever. Moving unsent replies to the disk would only bring the same choice at another limit, and put the log's space at risk. So no fix is possible.
 
+We also built a wait that grows with what a connection has carried, by a second for each 10 KB, up to the 6 MiB that a kernel may buffer. The marked test then passed.
+But in TestStalledConnectionsAreClosedOnlyWhenTheirRoomIsNeeded, whose wait is 100 ms, two cases of stalled readers took 10 and 13 s. Two of stalled senders failed, since that build counted input too.
+A stalled client with a full buffer would deny large commands to all others for ten minutes (computed). It was not kept.
+
 **Tests.** In `internal/server/api`: TestManyStalledConnectionsStayNearTheServersBudget, TestThirtyThousandStalledConnectionsStayBelowTheHardLimit, TestStalledConnectionsAreClosedOnlyWhenTheirRoomIsNeeded,
 TestAClientThatMakesProgressIsNotClosedAtTheHardLimit, TestASlowSenderWithTLSIsNotClosedAtTheHardLimit, TestAPauseOfTheNodeIsNotAStallOfItsClient, TestManyLargeCommandsTakeTurnsAtTheHardLimit and TestRandomPipelinesAtTheHardLimit. In `internal/network/resp`: TestAnAbandonedCommandIsPassedOverWhereverItWasCut.
 In `internal/sys/heap`: TestTheLimitFollowsWhatIsLive. In `e2e`: TestStalledClientsGrowANodeByLessThanTheManualAsksFor.

@@ -8,6 +8,9 @@
 
 **Cause.** By the members that they know, the three are a majority that waits for the rest. They have the same disks and messages as if the other two had died before the change. `unknown` is forbidden then.
 
+**An attempt.** We let a replica without a leader call its group alive only if the voters that it hears could elect one. The marked test then passed. But the write of the twin below no longer waited either, at a node that reaches a true majority.
+That would trade a late answer after three faults for a forbidden `unknown` after a power cut, so it was not kept.
+
 | Option (argued, not built) | Why not |
 |---|---|
 | Do not count a blank voter towards the majority that forbids `unknown` | An old copy that nobody can recognise is not blank. And with two dead and one wiped, a node that reaches a majority would say `unknown`. |

@@ -14,6 +14,7 @@
 |---|---|
 | The present one, but `unknown` waits until every node has had a turn (built, and not kept) | With 64 simulated nodes, the write committed after 705 ms, and a node that was really cut off said `unknown` after 917 ms. |
 | The same, with 320 nodes (computed) | The budget allows 64 dials, and then ten a second. Every cut-off node would keep its writes silent for 26 s. |
+| A node that has heard no neighbour for a timeout spends its whole budget at once (built, and not kept) | With 64 simulated nodes, the write committed after 262 ms. But a cut of only 400 ms made a node dial 63 others, against 23. The budget is 64 dials, so that passes the test, and still fails with 320 nodes. |
 | All within two timeouts (argued) | After an outage of the network, that is the 100,000 handshakes of [journal 97](../97-a-budget-for-searching.md). |
 
 The first doubles the wait in every real cut, and helps no cluster of the size at which this matters. A needless `unknown` is still true, and another node settles that ID.

@@ -2,7 +2,7 @@
 
 **Expected to fail:** TestVerdictsDoNotWaitForAVotersSnapshot, TestVerdictsArePromptThoughTheSuccessorNeedsAVoterThatIsBehind.
 
-**Also known as** K22 and history-5. A model that checked records of clients' requests saw verdicts after 2.9 s, with a voter that had missed 240 MB. The guarantees used to list this as a case in which no verdict can come in time. Nothing proves that, and [journal 101b](../101b-five-limits.md) has a design that was not built, so the exception is gone.
+**Also known as** K22 and history-5. A model that checked records of clients' requests saw verdicts after 2.9 s, with a voter that had missed 240 MB. The guarantees used to list this as a case in which no verdict can come in time. Nothing proves that, and [journal 101b](../101b-five-limits.md) has a design, which was [tried](#an-attempt-spurs), so the exception is gone.
 
 Also found as W2. **Partly mended, and still open.**
 
@@ -38,3 +38,35 @@ Like every refusal at an origin, this one relies on the caller's word that no ot
 4,000 fresh seeds passed, with 37,715 such refusals and 410 early answers. So did 2,000 on a build that did both without waiting half a timeout, and had a window of 2 KiB.
 
 **Tested** by a model that did not write the fix: the change was only read, and no fault was found. In two runs on real processes with 266 faults, no write that was answered `not-applied` took effect; a majority that needs a laggard was not set up on purpose.
+
+## An attempt: spurs
+
+We built a form of journal 101b's design on e8305d5b, in about 250 lines. **It was not kept.**
+
+A leader that needs a laggard sends it the uncommitted entries. The laggard stores them beside its log, as a *spur*, and acknowledges them while it fetches the gap. The Raft library is unchanged.
+
+1. A spur follows a committed entry, and has at most 4 MiB. It is part of the replica's stored state, until the log is as new.
+2. The replica votes as if its log ended with the spur, and does not run for leader.
+3. Without a leader, it hands the spur to the voters that hold the gap, as a tail.
+4. Only a trusted replica takes one. Another may have lost its own copy of the gap, and must not count as mended.
+
+| Check | Result |
+|---|---|
+| The two marked tests | Both pass. |
+| Stories in which a write commits by a spur, and then its leader dies, or all lose power | The write survives. |
+| The finder's script, on real processes and three cores, one run each | 16 of 200 verdicts are late, the worst after 618 ms. With 2f2402b1 it is 127 of 146, and 1,927 ms. Why any are still late was not found. |
+| A story in which the laggards have restarted | Still 977 ms, by rule 4. |
+| Seeds 1 to 600 | **In seed 399 the group elects nobody again.** Its leader lost its disk, and the only voter that held the gap was the one with the spur. Letting a voter join its own spur to its log mended that seed. |
+| Seeds 601 to 2,600, with that rule | **Two more groups elect nobody,** in seeds 2061 and 2293. A spur committed the removal of the only other voter, so no member held the gap. Keeping changes of members out of spurs mended both. No further seeds were run. |
+
+For these runs, the simulator's checks counted a spur as part of the log. They found no wrong answer.
+
+**What stopped it.**
+
+- **The proof cannot see these failures.** `proof/rejoin` knows a log only by its last entry, so a spur is an ordinary append to it, and the model needs no new step. It shows that any leader has every committed entry.
+  It does not show that a voter which can lead still exists, since with whole logs that needs no proof. In two of the three seeds, committed entries were left only on a removed replica, which its node is free to delete.
+  That takes a new invariant, that a majority of the present voters holds each committed entry, across changes of members and lost disks. We did not get that far.
+- **The log repeats each group's state** in every record, at the start of every segment, and in the small reserve by which [a full disk](disks-1-a-log-filled-its-own-disk.md) frees itself. Spurs do not fit there, so they need records of their own (by reading).
+- A lossy recovery would ignore a survivor's spur, and spurs have no fingerprints (by reading).
+
+The bug makes verdicts late, with three of five voters down or behind. Each mistake in the fix stopped a group for good.
