@@ -34,6 +34,6 @@ func (ws *writes) hearScout(back message.Route) {
 	awaited := ws.scouting && v.onDetour() && back.To == v.Leader
 	ws.scouting = false
 	if awaited && back.Via != 0 && back.Then == 0 && !slices.Contains(v.failed, back.Via) {
-		v.goThrough(back.Via, 0)
+		v.goThrough(back.Via, 0, ws.w.Now.Running)
 	}
 }
