@@ -11,6 +11,11 @@ A wait for room does not count, or a client that reads slowly would lose its rep
 
 **Result.** The slowest answer in three outages took 2.8 s, where three of five had taken 4.1 s or more. With no fault no reply was lost: in seven rounds of those buyers, in pipelines of up to 3,000 replies of 500 KB, or with a client that read nothing for 4 s.
 
-**Cost.** A write that commits just before its timeout gets `COMMITTED` if its reply then takes over about 300 ms.
+**That lost replies with no fault** (sight-4, found by a model that tested it). Eight clients pipelined 100 scripts with replies of 200 KB, and read after 3 s. Up to 373 of 800 got `COMMITTED`.
+So a fetch now ends early only if its group is leaderless or cut off. If the group is just slow, it is made again with a whole timeout: TestAFetchThatTimesOutAtASlowGroupIsMadeAgain.
+
+Four such runs then lost none, beside three of four that did without it. The outages still ended after 2.8 s at most.
+
+**What is left.** At a slow group, a large reply can still come up to a timeout late. The alternative is to lose it.
 
 **Tests.** TestAFetchIsTimedFromItsCall fails without the date, and TestAReplyIsFetchedThoughItsWriteHasUsedAllItsTime without the sixteenth.

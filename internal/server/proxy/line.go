@@ -74,6 +74,8 @@ func (l *line) sendNext(now time.Duration) {
 	}
 	if isFetch(b.reqs[0]) {
 		b.deadline = b.up.fetchDeadline(b.reqs[0].Came, now)
+		b.send(now, b.reqs[0], (*batch).endFetch)
+		return
 	}
 	if i := slices.IndexFunc(b.reqs, l.overdueAt(now)); i == 0 {
 		b.reqs, b.deadline = b.reqs[:1], now

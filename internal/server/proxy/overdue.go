@@ -4,8 +4,10 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/command"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/model/request"
 	"github.com/tallyhoe/verdict/internal/model/syntax"
+	"github.com/tallyhoe/verdict/internal/network/engine"
 )
 
 // shortestTimeout stands in for a shorter election timeout, which makes no round quicker.
@@ -45,4 +47,15 @@ func isFetch(r *request.Request) bool { return r.Kind == request.Fate && r.Lacks
 // is tried however late it is, since its client cannot send the write again for the reply.
 func (up *upstream) fetchDeadline(came, now time.Duration) time.Duration {
 	return max(came+up.longest(), now+up.timeout/16)
+}
+
+// endFetch gives up only in an outage. If the group is merely slow, a late reply is better than a lost one, so it gets a whole timeout.
+func (b *batch) endFetch(report engine.Report, body []byte) {
+	if report.Status != outcome.Unknown || report.Trouble != outcome.Overloaded {
+		b.endSingle(report, body)
+		return
+	}
+	now := b.up.engine.Now()
+	b.deadline = now + b.up.timeout
+	b.send(now, b.reqs[0], (*batch).endSingle)
 }
