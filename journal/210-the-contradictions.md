@@ -7,7 +7,7 @@ A *limit* has an argument that no design can do better. Anything else that is no
 |--:|---|---|
 | 1 | The two timeouts had seven exceptions, and the README excused any overload. | The laggard and overloads are open bugs. Six cases stay as limits: see [101b](101b-five-limits.md) and [208](208-a-deadline-in-every-queue.md). Bytes that a link has taken cannot be called back. |
 | 2 | A write can get an error in place of one of three answers, and a plain write no position. | Limits. A plain reply must be Redis's. `NOTREADY` and `IDAHEAD` speak for one attempt, since only a leader knows of the others. The proxy and the packages [now give a verdict](bugs/edge-4-unknown-for-writes-that-were-never-sent.md) where they can. |
-| 3 | `EXPIRED`, a timeout and a lost reply are unknowns from a healthy node. | `EXPIRED` is a limit: bounded memory must forget. Timeouts [now cancel](bugs/history-10-unknown-without-a-fault.md). K38 and K40 are what is left. |
+| 3 | `EXPIRED`, a timeout and a lost reply are unknowns from a healthy node. | `EXPIRED` is a limit: bounded memory must forget. Timeouts [now cancel](bugs/history-10-unknown-without-a-fault.md). K38 is open, and K40 a limit. |
 | 4 | Some retries need a new ID, and `FAILFAST` speaks for one attempt. | Such a retry is still safe. An ID that is to be called not applied while a copy may be under way must be void for good. The packages now drop `FAILFAST`, since they resend. |
 | 5 | An ID holds in one group, for five minutes. | Limits: groups share no log, and memory is bounded. An older ID is never executed. |
 | 6 | A connected majority may wait for an operator. | Open as [K18](bugs/K18-a-bare-majority-waits-for-an-operator.md), whose file argues that no fix keeps the promises about disks. |
@@ -17,7 +17,7 @@ A *limit* has an argument that no design can do better. Anything else that is no
 | 10 | Stock libraries need "no settings". | Mended: every recipe turns resending off. |
 | 11 | Two pages disagreed on two lost disks. | The guarantee now names damaged disks too, as the proof does. Two old copies are a limit. |
 | 12 | A full link stopped service for a minute. | [Mended](bugs/history-6-a-burst-on-narrow-links.md). Late verdicts there are open as N6. |
-| 13 | Full disks stop reads and releases. | Narrowed, and open as K45. |
+| 13 | Full disks stop reads and releases. | Open as K45. A fix was taken back. |
 | 14 | Holds outlived dead leaders; `no-room` came for `IDREUSED`; a slow reader is closed. | K13 and K9 are mended. The reader is open, in A2. |
 | 15 | A cut-off node may wait, and say `EXPIRED`. | Open as K19. |
 | 16 | The Go client's comments disagreed with what it does. | The comments were wrong, and are corrected. |

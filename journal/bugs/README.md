@@ -430,8 +430,8 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [instant-4. `CLUSTER SLOTS` listed dead nodes, and node-redis reached no group](instant-4-dead-nodes-were-listed.md)
 - [instant-5. A missing part left a later part of its cart locked](instant-5-a-missing-part-stranded-a-lock.md)
 - [instant-6. Starved nodes found no instant for a backup](instant-6-starved-nodes-found-no-cut.md)
+- [instant-8. A backup's pause made a new leader's verdicts late](instant-8-a-backup-paused-a-new-leader.md)
 - [java-1. A large write from the Java example had no timeout](java-1-a-large-write-had-no-timeout.md)
-- [instant-7. A backup's pause made a new leader's verdicts late](instant-7-a-backup-paused-a-new-leader.md)
 - [instant-7. A backup of different instants exited with 0](instant-7-a-backup-of-different-instants-exited-with-0.md)
 - [K1. The originals of three moved folders served at once, without a committed write](K1-three-moved-folders-served-at-once.md)
 - [K9. A deposed leader said `no-room` of a committed ID](K9-a-deposed-leader-said-no-room.md)

@@ -1,4 +1,4 @@
-# instant-7. A backup's pause made a new leader's verdicts late
+# instant-8. A backup's pause made a new leader's verdicts late
 
 **Found by** a model that read the fix of [instant-6](instant-6-starved-nodes-found-no-cut.md). It was then shown in the simulator, and not on real processes.
 
