@@ -91,8 +91,8 @@ func TestARevocationAnswersTheRestOfAPipeline(t *testing.T) {
 	began := time.Now()
 	c.script("AUTH ann ann -> OK\nINCR a -> 1")
 	setRole("")
-	for range 3 {
-		if reply := c.do("INCR a"); reply != "-"+string(errRevoked) && time.Since(began) < revokedLinger/2 {
+	for _, command := range []string{"INCR a", "INCR a", "MULTI", "INCR a", "EXEC"} {
+		if reply := c.do(command); reply != "-"+string(errRevoked) && time.Since(began) < revokedLinger/2 {
 			t.Fatalf("the rest got %q, so a library would send all again", reply)
 		}
 	}
