@@ -30,3 +30,14 @@ The host was busy during d0d74786's first twelve runs, which had both undecided 
 
 So the promise is kept more often, and still not always. The generator, which times every write, also saw late verdicts in at least four of the new build's runs whose sampled histories passed. The last came at 804 ms.
 Only 14 of its runs met all of the script's targets, against 10 for d0d74786.
+
+## The fixes up to 7b2d50b7
+
+Only the runs with the noisy neighbour were kept.
+
+| Three runs each | d0d74786 | 7b2d50b7 |
+|---|---|---|
+| Million operations a second | 1.67, 1.65, 1.61 | 1.50, 1.60, 1.75 |
+| Write p99, ms | 22.9, 23.4, 22.9 | 27.4, 23.4, 22.5 |
+
+Of 50,000 fresh seeds from 4,000,000, one failed at 2f2402b1. It passes with the fix of mute-1.

@@ -7,7 +7,7 @@ A *limit* has an argument that no design can do better. Anything else that is no
 |--:|---|---|
 | 1 | The two timeouts had seven exceptions, and the README excused any overload. | The laggard and overloads are open bugs. Six cases stay as limits: see [101b](101b-five-limits.md) and [208](208-a-deadline-in-every-queue.md). Bytes that a link has taken cannot be called back. |
 | 2 | A write can get an error in place of one of three answers, and a plain write no position. | Limits. A plain reply must be Redis's. `NOTREADY` and `IDAHEAD` speak for one attempt, since only a leader knows of the others. The proxy and the packages [now give a verdict](bugs/edge-4-unknown-for-writes-that-were-never-sent.md) where they can. |
-| 3 | `EXPIRED`, a timeout and a lost reply are unknowns from a healthy node. | `EXPIRED` is a limit: bounded memory must forget. Timeouts [now cancel](bugs/history-10-unknown-without-a-fault.md). K38 is open, and K40 a limit. |
+| 3 | `EXPIRED`, a timeout and a lost reply are unknowns from a healthy node. | `EXPIRED` is a limit: bounded memory must forget. Timeouts [now cancel](bugs/history-10-unknown-without-a-fault.md). K38 and K40 are open. |
 | 4 | Some retries need a new ID, and `FAILFAST` speaks for one attempt. | Such a retry is still safe. An ID that is to be called not applied while a copy may be under way must be void for good. The packages now drop `FAILFAST`, since they resend. |
 | 5 | An ID holds in one group, for five minutes. | Limits: groups share no log, and memory is bounded. An older ID is never executed. |
 | 6 | A connected majority may wait for an operator. | Open as [K18](bugs/K18-a-bare-majority-waits-for-an-operator.md), whose file argues that no fix keeps the promises about disks. |
@@ -26,3 +26,9 @@ A *limit* has an argument that no design can do better. Anything else that is no
 | 19 | A script could send an error on which libraries resend. | Mended (gateway-3). |
 | 20 | Handshakes on the peer port have no limit, and log lines can be dropped. | The first is open as K20. The second is a limit: if nothing reads the log, a node must drop lines, stop, or grow without bound. |
 | 21 | The known issues left out eleven bugs. | They are listed, and a test holds the page against the marked tests. |
+
+A model that had not written this tried to refute the limits, by argument. It did not check the one about the grace period. The others held, except for these, whose designs were not built:
+
+- Row 1. On a tagged connection, one push could settle a range of writes. On a link that is always slow, what is sent ahead could follow its measured rate.
+- Row 2. With RESP3, an attribute could carry a plain write's position.
+- Row 5. An ID could first be bound to a slot in a group that its hash chooses. Each write would then take two commits, and need two groups.

@@ -1,6 +1,6 @@
 # K40: a second fault loses the answers of a sequence
 
-**Found by** the model that designed [sequences](../27-reads-between-writes.md), and by [the audit](../175-a-scripts-reply-in-a-pipeline.md). **It stays a limit.** The limit is argued from the code.
+**Found by** the model that designed [sequences](../27-reads-between-writes.md), and by [the audit](../175-a-scripts-reply-in-a-pipeline.md). **The lost reply is a limit, and the lost verdict an open bug without a marked test.** Both are argued from the code.
 
 **How it shows.** Pipelined commands travel as one sequence, which commits. If their answers are lost, and the node or proxy then cannot reach the group, a write gets `COMMITTED` or `unknown`. A reply of over about 60 bytes can be lost in the same way.
 
@@ -14,5 +14,6 @@ That was found by reading, and shown only with a mock node: TestTheWritesOfALost
 
 **Why the rest has no fix.** Take two runs in which the sequence commits, and all that carries its transcript is lost before the cut. In one, a part's ID had been cancelled, or its key had another value. The node or proxy gets the same bytes in both, so it cannot give the reply.
 To put the transcript in every answer only moves the loss to that answer. A proxy could say `COMMITTED` for a plain write as a node does, if the answer to `FATE` told it that no part was preempted. That needs a new field, and was not built.
+A model that tried to refute this went further: a bit for each part, in every answer that says that the sequence committed, would give the verdict for clients' IDs too.
 
 **Tests.** TestTheWritesOfASequenceThatIsKnownToHaveCommittedAreNotUnknown and TestACancelledPartOfASequenceIsNotCalledCommitted hold both sides of the limit.

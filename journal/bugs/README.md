@@ -358,6 +358,7 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [doors-2. A renewed node with a slow clock refused older certificates](doors-2-a-renewed-node-refused-older-certificates.md)
 - [doors-3. A distant fleet never got into a small node](doors-3-a-distant-fleet-never-got-in.md)
 - [doors-4. `changes` and `user` hung under flock(1)](doors-4-tools-hung-under-flock.md)
+- [doubt-1. Unread replies hide a half-close behind a full window](doubt-1-unread-replies-hide-a-half-close.md) **open**
 - [edge-2. The packages retried a cancelled write without end](edge-2-the-packages-retried-without-end.md)
 - [edge-3. A change of secret made go-redis run part of a pipeline twice](edge-3-a-revocation-within-a-pipeline.md)
 - [edge-4. The packages said `unknown` of writes that the proxy had never sent](edge-4-unknown-for-writes-that-were-never-sent.md)
@@ -450,7 +451,7 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [K32. Verdicts are late on shared cores, even after a graceful stop](K32-late-verdicts-on-shared-cores.md) **open**
 - [K36. A node whose only way is through a stranger says `unknown`](K36-unknown-beside-a-stranger.md) **open**
 - [K38: the proxy said `unknown` without a cut](K38-the-proxy-said-unknown-without-a-cut.md) **open**
-- [K40: a second fault loses the answers of a sequence](K40-a-second-fault-loses-a-sequences-answers.md)
+- [K40: a second fault loses the answers of a sequence](K40-a-second-fault-loses-a-sequences-answers.md) **open**
 - [K41. New IDs get `EXPIRED` for 61 s after a restore or a lossy recovery](K41-new-ids-expire-after-a-loss.md) **open**
 - [K42. The customer's sale is not carried in full](K42-the-sale-is-not-carried.md) **open**
 - [K43. Answers are slow in a surge's first second](K43-slow-answers-as-a-surge-begins.md) **open**
@@ -520,6 +521,7 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [seller-2. After an interrupted call, Python gave the next caller its reply](seller-2-a-reply-went-to-the-next-caller.md)
 - [seller-3. A repeated cart refunded tickets that it had sold](seller-3-a-sold-part-was-voided.md)
 - [sight-1. Plain load can make a client seem to have gone](sight-1-plain-load-hides-a-client.md) **open**
+- [sight-5. `MULTI` closed a revoked connection in the middle of its pipeline](sight-5-multi-closed-a-revoked-connection.md)
 - [spared-1. A new leader that freezes is spared until the leases have ended](spared-1-a-frozen-new-leader-outlasts-the-leases.md) **open**
 - [starved-1. Starved nodes took each other for gone](starved-1-slow-was-taken-for-cut-off.md)
 - [state-1. The outcomes of releases had no bound](state-1-releases-had-no-bound.md)

@@ -21,3 +21,5 @@ Only silence and an unknown command evicted none, and they tell nothing. So the 
 **Cost.** A small Redis that evicts can be refused needlessly, and so can one that evicted long ago.
 
 **Tests.** TestAnImportMakesRedisEvictNothing, TestAnImportFailsIfRedisEvictsMeanwhile, TestAnImportFailsIfItsConnectionMayHaveEvictedKeys.
+
+**A model tried to refute this.** It holds for every connection that was tried. Of 3,000 keys, `import` evicted 51, and following our advice to set `noeviction` 29. A restart without `maxmemory` lost none, so the manual now says that.

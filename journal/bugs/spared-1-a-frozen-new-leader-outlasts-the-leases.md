@@ -13,3 +13,5 @@ In the three failovers whose logs were read, the next election came 460 to 470 m
 TestALongElectionTimeoutSparesAFrozenNewLeaderNoLonger fails without the fix.
 
 **Left.** A node that is known to be starved is still spared for 400 ms, with any timeout, which [K26](K26-many-elections-at-a-starved-node.md) needs. On a machine with a load of 85 for 32 cores, the marked test showed the bug in four runs of five.
+
+A model that tested the fix, with two clusters on five cores, saw no gain: 0.33 to 0.50 s in six failovers, against 0.25 to 0.48 before.

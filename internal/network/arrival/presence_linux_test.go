@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	labmark "github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/lease"
 )
 
@@ -82,5 +83,20 @@ func TestUnreadRepliesDoNotHideTheEndOfTLS(t *testing.T) {
 	time.Sleep(overBound)
 	if !lateByClient(l) {
 		t.Error("the lease is still renewed")
+	}
+}
+
+func TestUnreadRepliesDoNotHideAHalfCloseBehindAFullWindow(t *testing.T) {
+	bug := labmark.OpenBugAtTimes(t, "doubt-1", "still renewed")
+	client, accept := connect(t, "tcp")
+	c := accept()
+	io.WriteString(client, "a")
+	l := next(t, c, 1)
+	fill(c)
+	fill(client)
+	closeWrite(client)
+	time.Sleep(overBound)
+	if !lateByClient(l) {
+		bug.Error("the lease is still renewed")
 	}
 }
