@@ -10,4 +10,7 @@ Behind a queue of 1.5 s, a node also refused `INCR` followed by `QUIT`, and a pi
 **Not tried.** A node could read ahead until the end of the input shows. That needs a date for each piece that it keeps, or the proxy's timeout would refuse the same writes. After `QUIT` it could go on reading and probing.
 A longer limit would bring back the undone sales, so the refusals stay.
 
-**Test.** None.
+**Tests.** A connected client sends `INCR` and `QUIT`, and a mock backend holds the write for 800 ms. Its lease has then ended.
+With `PING` in place of `QUIT` it has not (TestAWriteWaitsInAQueueWhileItsClientIsConnected). The bulk loads and TLS have no test.
+
+**Expected to fail:** TestAWriteBeforeQuitWaitsInAQueueWhileItsClientIsConnected.
