@@ -362,7 +362,7 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [edge-2. The packages retried a cancelled write without end](edge-2-the-packages-retried-without-end.md)
 - [edge-3. A change of secret made go-redis run part of a pipeline twice](edge-3-a-revocation-within-a-pipeline.md)
 - [edge-4. The packages said `unknown` of writes that the proxy had never sent](edge-4-unknown-for-writes-that-were-never-sent.md)
-- [edge-8. The fetch of a large reply had a timeout of its own](edge-8-a-fetch-had-its-own-timeout.md)
+- [edge-8. The fetch of a large reply had a timeout of its own](edge-8-a-fetch-had-its-own-timeout.md) **open**
 - [The packages resent a write with `FAILFAST`](edge-lead-the-packages-resent-failfast.md)
 - [edge-1. Over TLS, a `DEL` ran seconds after its client had closed](edge-1-tls-hid-a-hang-up.md)
 - [edge-5. On a Unix socket, a half-closed client was there for ever](edge-5-a-half-closed-unix-socket.md)

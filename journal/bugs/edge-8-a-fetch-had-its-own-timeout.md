@@ -19,3 +19,5 @@ Four such runs then lost none, beside three of four that did without it. The out
 **What is left.** At a slow group, a large reply can still come up to a timeout late. The alternative is to lose it.
 
 **Tests.** TestAFetchIsTimedFromItsCall fails without the date, and TestAReplyIsFetchedThoughItsWriteHasUsedAllItsTime without the sixteenth.
+
+**Expected to fail:** TestAFetchAtASlowGroupEndsWithinItsWritesTimeout. It hands the proxy the first try's report, and times the second at a mock node that answers nothing.
