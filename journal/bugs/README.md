@@ -508,6 +508,7 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [room-5. A plain release by script was refused while brief outcomes were at their hard limit](room-5-a-plain-release-by-script.md)
 - [rounds-1. The proxy refused short scripts after a failover](rounds-1-short-scripts-were-refused-after-a-failover.md)
 - [rounds-2. A test forbade refused reads between late writes](rounds-2-a-test-forbade-refused-reads-between-late-writes.md)
+- [rounds-3. A pipeline's fresh writes are refused for 400 ms after a silence of all peers](rounds-3-fresh-writes-are-refused-after-a-silence.md) **open**
 - [runbook-1. An interrupted restore or recovery skipped the repair of carts](runbook-1-an-interrupted-restore-skipped-the-repair.md)
 - [runbook-2. A restore forgot the term and index of group 0](runbook-2-a-restore-forgot-group-0s-position.md)
 - [runbook-3. An export printed a seat's sale, and then its older hold and deletion](runbook-3-an-export-went-back-in-time.md)

@@ -14,4 +14,4 @@ It still demands a graceful stop without any late write, and so without any refu
 **What else was considered.** The origin could make those reads by themselves, since none of the writes has taken effect. We did not build that. Replies go in order, so the writes' refusals would wait for a group that has just stalled.
 And a read that had to be repeated for its size could show a later state than the reads behind it.
 
-**What is left.** Under those pauses the test also failed on a late write that had waited only about 10 ms: in 5 runs of 72, and in 1 of 40 on d0d74786. That was not traced. Probably the write had the date of its whole burst.
+**What is left.** Under those pauses the test also failed on a late write that had waited only about 10 ms: in 5 runs of 72, and in 1 of 40 on d0d74786. That is [rounds-3](rounds-3-fresh-writes-are-refused-after-a-silence.md), a needless refusal.
