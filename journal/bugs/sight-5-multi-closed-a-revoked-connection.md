@@ -2,7 +2,7 @@
 
 **Found by** a model that tested the fix of edge-3.
 
-**How it showed.** After a revocation, a plain `MULTI` got "MULTI takes no arguments", and the connection closed. A library could then have sent its earlier writes again, which was not shown.
+**How it showed.** After a revocation, a plain `MULTI` got "MULTI takes no arguments", and the connection closed. Another model saw go-redis then run its pipeline twice, in two runs of five (scout-3).
 
 **Cause.** A refused `MULTI` closes its connection, so that the commands behind it do not run alone.
 
