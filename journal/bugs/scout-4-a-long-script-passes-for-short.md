@@ -1,6 +1,6 @@
 # scout-4. A long script without a loop passes for short
 
-**Open, and no test shows it yet.**
+**Expected to fail:** TestAScriptThatWorksOnLongStringsIsNotShort.
 
 **Found by** a model that tested the fix of encore-1, which caused it.
 
