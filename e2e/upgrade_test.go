@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -86,22 +87,28 @@ func (o operator) startWith(binary string, n *local.Node) {
 	must(o.t, n.WaitReady(bounded(o.t)))
 }
 
-// expectExit starts n with binary, which must end by itself and say why.
-func (o operator) expectExit(binary string, n *local.Node, why string) {
+// expectExit starts n with binary, which must end by itself and give one of the reasons.
+func (o operator) expectExit(binary string, n *local.Node, why ...string) {
 	o.t.Helper()
 	n.Binary = binary
 	must(o.t, n.Start())
 	eventually(o.t, n.Name+" ends", func() bool { return n.State() == local.Down })
-	if n.ExitError() == nil || !strings.Contains(n.Tail(1), why) {
+	if n.ExitError() == nil || !slices.ContainsFunc(why, func(reason string) bool { return strings.Contains(n.Tail(1), reason) }) {
 		o.t.Fatalf("%s ended with %v, and did not say %q: %s", n.Name, n.ExitError(), why, n.Tail(5))
 	}
 }
 
 // expectUntouched is expectExit for a binary that must also leave the folder as it is.
-func (o operator) expectUntouched(binary string, n *local.Node, why string) {
+func (o operator) expectUntouched(binary string, n *local.Node, why ...string) {
 	o.t.Helper()
+	// Every start removes the snapshots that a kill has left unfinished.
+	drafts, err := filepath.Glob(filepath.Join(n.Data, "snapshots", "*.tmp"))
+	must(o.t, err)
+	for _, draft := range drafts {
+		must(o.t, os.Remove(draft))
+	}
 	before := fingerprints(o.t, n.Data)
-	o.expectExit(binary, n, why)
+	o.expectExit(binary, n, why...)
 	if after := fingerprints(o.t, n.Data); !maps.Equal(before, after) {
 		o.t.Fatalf("the refused start changed the folder from\n%v to\n%v", before, after)
 	}
@@ -125,7 +132,8 @@ func (o operator) says(phrase, subcommand string, args ...string) {
 	}
 }
 
-const tooOld = "run a newer release"
+// A release reads a folder's snapshots before its level, and gives the first reason that it meets.
+const tooOld, tooOldForSnapshots = "run a newer release", "upgrade this node"
 
 func TestARollingUpgradeWithARollbackFailsNoCall(t *testing.T) {
 	earlier, later := earlierRelease(t), binary(t)
@@ -165,7 +173,13 @@ func TestARollingUpgradeWithARollbackFailsNoCall(t *testing.T) {
 	}
 	expectLevel(cluster.NewestLevel)
 	n[1].Kill()
+	o.expectUntouched(earlier, n[1], tooOld, tooOldForSnapshots)
+	own, bare := n[1].Data, filepath.Join(t.TempDir(), "bare")
+	must(t, os.CopyFS(bare, os.DirFS(own)))
+	must(t, os.RemoveAll(filepath.Join(bare, "snapshots")))
+	n[1].Data = bare // which has nothing but its level to refuse it for
 	o.expectUntouched(earlier, n[1], tooOld)
+	n[1].Data = own
 	o.startWith(later, n[1])
 	ty.advance()
 	finishSale()

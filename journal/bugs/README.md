@@ -379,6 +379,7 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [F27. The audit's `id-window` was unsound, and `cancel-cause` nearly blind](F27-the-audits-window-of-ids-was-unsound.md)
 - [F28. Two kinds of stale read could pass the checks](F28-no-test-caught-two-stale-reads.md)
 - [F29. More tests that failed by chance](F29-more-tests-that-failed-by-chance.md)
+- [F30. A test knew one of two true refusals](F30-a-test-knew-one-of-two-true-refusals.md)
 - [fences-1. Under a leader with a fast clock, a restart was deaf for a second](fences-1-a-restart-was-deaf-for-a-second.md)
 - [fences-2. One fast clock ended a proof if the voter that agreed was a second late](fences-2-a-late-voter-could-not-save-a-proof.md)
 - [fences-3. A node with a slow clock ended another voter's proof](fences-3-a-slow-clock-ended-anothers-proof.md)
