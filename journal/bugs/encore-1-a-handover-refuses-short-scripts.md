@@ -1,6 +1,6 @@
 # encore-1. A handover refuses short scripts in a long pipeline
 
-**Found by** a model that tested the last fix of [history-9](history-9-verdicts-waited-behind-scripts.md). It is a cost of that fix. **It is mended for scripts that cannot loop.**
+**Found by** a model that tested the last fix of [history-9](history-9-verdicts-waited-behind-scripts.md). It is a cost of that fix.
 
 **How it showed.** A client sent pipelines of 20,000 short plain scripts to a node on a busy machine. Five runs of `verdict prefer` cost it 4,462 `NOTREADY`, though no whole pipeline took over 0.34 s.
 Every answer was true. There were no refusals on d0d74786, with `INCR`, or with pipelines of 2,000. Nor were there any in a run where the slowest pipeline took 0.14 s.
@@ -11,14 +11,10 @@ Every answer was true. There were no refusals on d0d74786, with `INCR`, or with 
 
 To wait until one of the connection's scripts has been cancelled was also only argued. With little credit, the few long scripts that were read all commit, and the rest would run for seconds.
 
-**Fix.** The source tells. A script of up to 2 KiB that has no loop or function, and names no costly part of the library, is no more work than a transaction. Unread and plain, it is left alone like any plain write.
+**Tried, and taken back** (27062e8e). A script of up to 2 KiB that had no loop or function, and named no costly part of the library, was left alone like any plain write.
+With pipelines of 100,000 and three runs of `verdict prefer`, four runs had 69,876 to 110,307 refusals before, and four had none after.
+But such a script [can be long](scout-4-a-long-script-passes-for-short.md), and verdicts came up to 56 s late.
 
-**Result.** With pipelines of 100,000 and three runs of `verdict prefer`, four runs had 69,876 to 110,307 refusals before, and four had none after.
-
-**Cost.** Such a pipeline can be answered later than two timeouts after an election, as one of `INCR` can.
-
-**What is open.** A quick script that has a loop, or uses `cjson`, `table` or patterns, is refused as before. Only the leader's meter knows its work, and that does not reach the connection.
-
-**Test.** TestAnElectionLeavesPlainScriptsAloneThatCannotBeLong fails without the fix.
+**What is open.** Only the leader's meter knows a script's work, and only once it has run.
 
 **Expected to fail:** TestAHandoverRefusesNoQuickScriptThatHasALoop

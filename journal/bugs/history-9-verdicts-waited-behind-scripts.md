@@ -37,7 +37,7 @@ The marked test then passed 59 times of 60 with the last two forms of that rule,
 | Failures | Cause | Change | Test |
 |---|---|---|---|
 | 3 of 60 | The scripts that were really caught had been answered, which ended the rule. But they had been cancelled, not served. | A cancelled script marks those behind it. So does one that is open, and was read without credit. | TestScriptsBehindACancelledOneAreCaught, TestScriptsStayCaughtWhileOneThatHadNoCreditIsOpen |
-| 3 of 180 | The node got to the rest 452 to 775 ms after the election. | Scripts that may be long stay caught for ten timeouts, if it has not caught up with their connection. | TestScriptsStayCaughtAtANodeThatGetsToThemLate |
+| 3 of 180 | The node got to the rest 452 to 775 ms after the election. | Scripts stay caught for ten timeouts, if it has not caught up with their connection. | TestScriptsStayCaughtAtANodeThatGetsToThemLate |
 | 2 of 180 | Inferred: they were read while the API's map named no leader, but the origin had one. | Those are marked too. | TestAScriptThatIsReadWithoutALeaderIsCaughtByWhicheverTermComes |
 | 0 of 180 | | | |
 

@@ -1,12 +1,10 @@
 package api
 
 import (
-	"bytes"
 	"sync/atomic"
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
-	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/request"
 )
 
@@ -55,7 +53,7 @@ func (e *elections) note(m *cluster.Map, now election) (found bool) {
 
 // takeUnread marks r if an election has caught it, and reports whether it goes in spite of the intake's decision.
 // A plain write is left alone: a bulk load would get errors at every change of leader, and its client has asked for no verdict.
-// Scripts that may be long are the exception, since a few hundred can take seconds.
+// Scripts are the exception, since a few hundred can take seconds, and neither their source nor their last run tells which.
 //
 // Input can run out between two commands while the client's machine has more. So the scripts that follow a caught one are caught too,
 // until the connection's backlog has committed. If one has been cancelled instead, the rest would hardly be in time either.
@@ -71,14 +69,11 @@ func (c *conn) takeUnread(r *request.Request, next decision) bool {
 		c.intake.scriptCaught = 0
 	}
 	cameBefore := c.intake.behindSince < latest.at || script && max(c.intake.scriptCaught, c.intake.scriptCancelled) >= latest.at
-	recent := since < 2*timeout || script && c.intake.behindSince < latest.at && since < starvedTimeouts*timeout && !isShortScript(r.Write)
+	recent := since < 2*timeout || script && c.intake.behindSince < latest.at && since < starvedTimeouts*timeout
 	if !cameBefore || !recent || e.taken.Load() >= mostUnread {
 		return false
 	}
 	if next == wait && since < timeout || next != take && c.intake.resending(c.now) {
-		return false
-	}
-	if r.ID.IsZero() && isShortScript(r.Write) {
 		return false
 	}
 	r.CaughtBy = latest.term
@@ -95,29 +90,7 @@ func (c *conn) takeUnread(r *request.Request, next decision) bool {
 
 // takeLeaderless marks a script that is read while the map names no leader. The core may know of one already, and would take it for new.
 func (c *conn) takeLeaderless(r *request.Request) {
-	if c.client.command.script != noScript && r.Kind == request.Write && !r.FailFast && !isShortScript(r.Write) {
+	if c.client.command.script != noScript && r.Kind == request.Write && !r.FailFast {
 		r.CaughtBy = request.EndlessTerm
 	}
-}
-
-// maxShortScript is room for some dozens of calls.
-const maxShortScript = 2 << 10
-
-// isShortScript reports whether a script is no more work than a transaction: it is small, cannot loop, and
-// names no function that does much by itself. A word in a string or a comment counts too, which errs on the safe side.
-func isShortScript(w command.Write) bool {
-	if w.Kind() != command.General {
-		return false
-	}
-	source := w.Call().AppendWords(make([][]byte, 0, 16))[0]
-	if len(source) > maxShortScript {
-		return false
-	}
-	for word := range bytes.FieldsFuncSeq(source, func(r rune) bool { return r < 'a' || r > 'z' }) {
-		switch string(word) {
-		case "for", "while", "repeat", "function", "cjson", "table", "rep", "find", "gfind", "match", "gmatch", "gsub", "sha":
-			return false
-		}
-	}
-	return true
 }

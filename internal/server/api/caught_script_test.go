@@ -65,20 +65,22 @@ func behindAtAnElection(t *testing.T) (*conn, func(source string, after time.Dur
 	}
 }
 
-func TestAnElectionLeavesPlainScriptsAloneThatCannotBeLong(t *testing.T) {
-	for source, want := range map[string]bool{
-		"return redis.call('INCR', KEYS[1])": false,
-		"if redis.call('get', KEYS[1]) == ARGV[1] then return redis.call('del', KEYS[1]) end return redis.error_reply('taken before')": false,
-		loopingScript:                                       true,
-		"while(true)do end":                                 true,
-		"repeat until false":                                true,
-		"local function f() return f() end f()":             true,
-		"return #ARGV[1]:rep(1e6)":                          true,
-		"return cjson.decode(redis.call('GET', KEYS[1]))":   true,
-		strings.Repeat("redis.call('INCR', KEYS[1]) ", 500): true,
+func TestAnElectionCatchesAScriptWhateverItsSource(t *testing.T) {
+	for _, source := range []string{
+		"local s = 'x' " + strings.Repeat("s = s..s ", 17) + strings.Repeat("s = s:upper() ", 50),
+		"return redis.call('COPY', KEYS[1], KEYS[2], 'REPLACE')",
+		loopingScript,
+		"while(true)do end",
+		"repeat until false",
+		"local function f() return f() end f()",
+		"return #ARGV[1]:rep(1e6)",
+		"return cjson.decode(redis.call('GET', KEYS[1]))",
+		strings.Repeat("redis.call('INCR', KEYS[1]) ", 500),
 	} {
-		if _, read := behindAtAnElection(t); read(source, leastTimeout, wait) != want {
-			t.Errorf("%.60q is caught: %v", source, !want)
+		for _, after := range []time.Duration{leastTimeout, 4 * leastTimeout} {
+			if _, read := behindAtAnElection(t); !read(source, after, wait) {
+				t.Errorf("%.60q is not caught %v after the election", source, after)
+			}
 		}
 	}
 }
@@ -138,8 +140,10 @@ func TestAScriptThatIsReadWithoutALeaderIsCaughtByWhicheverTermComes(t *testing.
 			caught <- r.CaughtBy
 		}
 	})
-	r.dial().expect("EVAL while(true)do(f)()end 1 a", "-NOTREADY …")
-	if term := <-caught; term != request.EndlessTerm {
-		t.Errorf("it is caught by term %d", term)
+	for _, source := range []string{"while(true)do(f)()end", "return(ARGV[1]:upper())"} {
+		r.dial().expect("EVAL "+source+" 1 a", "-NOTREADY …")
+		if term := <-caught; term != request.EndlessTerm {
+			t.Errorf("%s is caught by term %d", source, term)
+		}
 	}
 }
