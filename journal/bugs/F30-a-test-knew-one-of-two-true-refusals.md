@@ -1,6 +1,6 @@
 # F30. A test knew one of two true refusals
 
-**Found by** CI, where it cost a landing. TestARollingUpgradeWithARollbackFailsNoCall starts d0d74786 on a folder of level 10, and expected "run a newer release". It got "it has format 10, and this version reads only up to 8; upgrade this node".
+**Found by** CI. TestARollingUpgradeWithARollbackFailsNoCall starts d0d74786 on a folder of level 10, and expected "run a newer release". It got "it has format 10, and this version reads only up to 8; upgrade this node".
 
 **Cause.** A release reads a folder's snapshots before its level. Level 10 has a new format of snapshot, so the reason depends on whether the node had written one in the moment between `finalize` and its kill. Both reasons are true, and both leave the folder as it was. The released program cannot be changed.
 

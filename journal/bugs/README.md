@@ -1,6 +1,6 @@
 # Single bugs
 
-Those marked **open** are in [the known issues](../../docs/known-issues.md).
+Those marked **open** are in [the known issues](../../docs/known-issues.md). So are those marked **limit**, whose files argue that what is left has no fix.
 Some were found twice: A4 is P3, M11 is X8, M14 is F3, S3 is X1, W2 is P5, and W5 is P2.
 
 - [A1. A large MGET brought other clients' replies, or crashed the node](A1-a-call-queued-twice.md)
@@ -138,7 +138,7 @@ Some were found twice: A4 is P3, M11 is X8, M14 is F3, S3 is X1, W2 is P5, and W
 - [G100. On a long link, one caller who left got the next writes refused](G100-a-caller-left-on-a-long-link.md)
 - [G101. The Go client took its own full queue for a failed node](G101-a-full-queue-was-taken-for-a-failed-node.md)
 - [G102. When all its connections died silently, the Go client waited 2 to 4 s](G102-all-connections-died-silently.md)
-- [G103. If it cannot see that its connections are dead, the Go client still waits 2 to 4 s](G103-dead-connections-that-cannot-be-seen.md)
+- [G103. If it could not see that its connections were dead, the Go client waited 2 to 4 s](G103-dead-connections-that-cannot-be-seen.md) **limit**
 - [G104. The probe of dead connections left the idle ones open](G104-a-probe-left-idle-connections-open.md)
 - [G110. After two changes in a row, the Go client kept the old settings for five old timeouts](G110-two-changes-of-the-map-in-a-row.md)
 - [G120. A Go client that only wrote stayed with a cut-off replica](G120-a-writer-stayed-with-a-cut-off-replica.md)
@@ -285,7 +285,7 @@ Some were found twice: A4 is P3, M11 is X8, M14 is F3, S3 is X1, W2 is P5, and W
 - [W4. Writes for a group that waited filled a tagged connection, and held up all other groups](W4-a-waiting-group-filled-a-connection.md) **open**
 - [W6. A node that made many large replies at once fell silent, and lost its groups](W6-large-replies-depose-a-leader.md)
 - [ward-1. The repair sold a refunded cart's holds](ward-1-the-repair-sold-a-refunded-carts-holds.md)
-- [watch-1. A busy node forgot watches of absent keys after a second](watch-1-a-busy-node-forgot-watches.md)
+- [watch-1. A busy node forgot watches of absent keys after a second](watch-1-a-busy-node-forgot-watches.md) **open**
 - [X1. Running out of open files failed the disk until a restart](X1-out-of-open-files.md)
 - [X2. Guests could send without end, and that stopped replication](X2-guests-that-send-without-end.md)
 - [X3. Strangers in the TLS handshake took an empty node to over 4 GiB](X3-strangers-in-the-handshake.md)
@@ -407,7 +407,7 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [guards-4. `import` showed Redis's password in the process list](guards-4-a-password-in-the-process-list.md)
 - [guards-5. The proxy took only a certificate that was marked as a node's](guards-5-a-proxy-needed-a-nodes-certificate.md)
 - [guards-6. Another site's page started profiles on a default node](guards-6-a-page-started-profiles.md) **open**
-- [guards-7. A backup that was taken in mid-sale restored half carts](guards-7-a-restore-left-half-carts.md)
+- [guards-7. A backup that was taken in mid-sale restored half carts](guards-7-a-restore-left-half-carts.md) **open**
 - [guards-8. One command of a writer made snapshots and backups unloadable](guards-8-one-command-made-snapshots-unloadable.md)
 - [guards-9. A transaction of PEXPIREs made a healthy cluster say `unknown`](guards-9-deadlines-made-the-feed-copy-gigabytes.md)
 - [guards-10. An encoded WATCH escaped the limit of 1,024 keys](guards-10-an-encoded-watch-had-no-limit.md)
@@ -424,7 +424,7 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [history-13. Verdicts are late with 20,000 holds pending on full links](history-13-late-verdicts-with-many-holds-pending.md) **open**
 - [history-14: the proxy and the Go client said `unknown` in a cold start](history-14-unknown-in-a-cold-start.md)
 - [history-15. A verdict waits behind another group's reply](history-15-a-verdict-behind-another-reply.md)
-- [history-16. The guide's stock client could repeat a write](history-16-the-guide-let-libraries-resend.md)
+- [history-16. The guide's stock client could repeat a write](history-16-the-guide-let-libraries-resend.md) **limit**
 - [history-17: `FAILFAST` writes waited in line at the proxy](history-17-failfast-writes-waited-in-line.md)
 - [history-18. A starved cold start waited for the grace period again and again](history-18-a-starved-cold-start.md)
 - [instant-1. An interrupted repair hid a lock from the gateways](instant-1-an-interrupted-repair-hid-a-lock.md)
@@ -470,6 +470,7 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [kernel-3. While outcomes were out of room, a group did only 16 releases a round](kernel-3-a-shortage-let-in-16-releases-a-round.md)
 - [kernel-4. New writes joined a hurried batch, and could not be passed](kernel-4-new-writes-joined-a-hurried-batch.md)
 - [last-1. A `DEL` behind a block could still run 100 ms after its client had gone](last-1-a-del-just-after-a-hang-up.md)
+- [Known failures that stay as limits](known-failures-that-stay-as-limits.md)
 - [Every lead about the clients and the tools](leads-of-clients-and-tools.md)
 - [Eight suspicions about the core and its storage](leads-of-consensus-core-and-storage.md)
 - [Eight suspicions about disks](leads-of-disks.md)
@@ -489,7 +490,7 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [orders-3. On narrow links a lossy recovery failed, whatever `--timeout` was](orders-3-a-call-had-five-seconds.md)
 - [orders-4. A restore through one port never succeeded on narrow or long links](orders-4-a-restore-through-one-port.md)
 - [orders-5. With one link cut, an empty node replaced a node that was serving](orders-5-an-empty-node-replaced-a-serving-one.md)
-- [packages-1. Stock cluster clients stay with a node that is cut off](packages-1-cluster-clients-stay-with-a-cut-off-node.md)
+- [packages-1. Stock cluster clients stay with a node that is cut off](packages-1-cluster-clients-stay-with-a-cut-off-node.md) **limit**
 - [packages-2. Node's `confirmCart` threw `Refused` for a cart that was then sold](packages-2-a-refused-cart-was-sold.md)
 - [packages-3. `won` was true for a conditional write that lost](packages-3-won-was-guessed-from-the-reply.md)
 - [packages-4. With ioredis's `stringNumbers`, every hold won](packages-4-an-option-made-every-hold-win.md)
@@ -506,7 +507,7 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [reports-4. With no room for outcomes, a lock library could not release its lock](reports-4-a-lock-could-not-be-released.md)
 - [reports-6. `math.random` repeated across calls](reports-6-random-numbers-repeated.md)
 - [room-1. A write that deleted a key and set it again passed for a release](room-1-a-release-that-freed-nothing.md)
-- [room-2. In a shortage, a gateway with a slow clock could release nothing](room-2-a-slow-clock-could-release-nothing.md)
+- [room-2. In a shortage, a gateway with a slow clock could release nothing](room-2-a-slow-clock-could-release-nothing.md) **open**
 - [room-5. A plain release by script was refused while brief outcomes were at their hard limit](room-5-a-plain-release-by-script.md)
 - [rounds-1. The proxy refused short scripts after a failover](rounds-1-short-scripts-were-refused-after-a-failover.md)
 - [rounds-2. A test forbade refused reads between late writes](rounds-2-a-test-forbade-refused-reads-between-late-writes.md)

@@ -1,6 +1,6 @@
 # edge-2. The packages retried a cancelled write without end
 
-**Found by** a model that read the round's changes to the clients and the proxy.
+**Found by** a model that read the fixes to the clients and the proxy.
 
 **How it showed.** 2,000 buyers each ran `best.lua` once, through the Python package with a timeout of 5 s. 1,585 calls took over 10.5 s, and the longest 50 s. With d0d74786 the longest took 5.2 s.
 

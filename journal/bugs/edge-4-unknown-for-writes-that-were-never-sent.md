@@ -1,6 +1,6 @@
 # edge-4. The packages said `unknown` of writes that the proxy had never sent
 
-**Found by** a model that read the round's changes to the clients and the proxy.
+**Found by** a model that read the fixes to the clients and the proxy.
 
 **How it showed.** 1,000 buyers in one Node process ran `best.lua`, with no fault. 865 got `unknown`. d0d74786 did the same.
 

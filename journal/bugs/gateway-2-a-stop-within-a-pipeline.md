@@ -1,6 +1,6 @@
 # gateway-2. A planned stop cut a pipeline, and go-redis ran it twice
 
-**Found by** a model that tested the clients and the proxy of d0d74786.
+**Found by** a model that tested the clients and the proxy of d0d74786. A model that checked recorded histories found it again, as history-2.
 
 **How it showed.** In 30 clean restarts of the proxy, 7 to 15 pipelines of 5,000 holds ran twice. Tens of thousands of winners were told that they had lost.
 

@@ -1,6 +1,6 @@
 # gateway-7. After `restore --groups`, a stored cursor got `ERR` for ever
 
-**Who found it.** A model that tested the clients and the proxy.
+**Who found it.** A model that tested the clients and the proxy. Another found it too, as reports-5.
 
 **How it showed.** Go's `Changes` sent a cursor from before the restore about 300 times in 5 s, got `ERR invalid cursor` each time, and never ended.
 

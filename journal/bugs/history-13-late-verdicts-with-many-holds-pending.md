@@ -29,5 +29,6 @@
 Those writes were unread in their connections, or in line at the proxy. [Journal 208](../208-a-deadline-in-every-queue.md) gives them a deadline too. By itself, in ten rounds on seven busy cores, that took the script from 117,029 late verdicts to 1,958, and the last from 669 ms to 405.
 
 **What is left.** The marked test has 80,000 holds on 50 Mbit/s, where the cancellations alone fill the link for too long.
+Over 100,000 writes are late on any network (K34). The guarantees excuse that, but [the argument](../210-the-contradictions.md) was refuted for tagged connections, so it is open too.
 
 **Tests.** TestVerdictsArePromptWithManyHoldsPendingOnFullLinks, TestVerdictsArePromptWithLargeValuesPending, TestANewLeaderIsNotReplacedForTheWorkOfItsElection and TestALeaderLogsOnlyTheCaughtValuesThatItsLinksCarryInTime fail without the fix.

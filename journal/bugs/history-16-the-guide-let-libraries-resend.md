@@ -1,6 +1,6 @@
 # history-16. The guide's stock client could repeat a write
 
-**Who found it.** It was a stated limit. A model that checked recorded requests against the promises showed that the guide's own advice ran into it.
+**Who found it.** It was a stated limit, K8. A model that checked recorded requests against the promises showed that the guide's own advice ran into it.
 
 **How it showed.** In 15 kills of the proxy, go-redis ran 41 pipelines of ten `INCR`s twice. ioredis repeated 2 of 18 writes. The guide said that these libraries "need no settings".
 

@@ -1,6 +1,6 @@
 # kernel-2. `t[i] = f()` used another index than in Redis
 
-**Found by** a model that read the round's changes to the core, and compared scripts with Redis.
+**Found by** a model that read the fixes to the core, and compared scripts with Redis.
 
 **How it showed.** `f` advanced `i` and returned the next argument. Redis then stored `ann` in the seat, and Verdict `bob`, with no error. The same held for `{[i] = f()}`, and for the table itself.
 Besides, `for p = 0.3, 0.3` ran once and in Redis never, and `table.insert(t, 0, x)` moved nothing.

@@ -1,6 +1,6 @@
 # ledger-1. With TLS, a connection's first commands were refused
 
-**Found by** a model that checked recorded histories of this round's fixes.
+**Found by** a model that checked recorded histories of the fixes since d0d74786.
 
 **How it showed.** An idle proxy refused about a third of the commands that were sent directly after the handshake, and all of node-redis's. A node refused such plain writes for ever after one pause.
 

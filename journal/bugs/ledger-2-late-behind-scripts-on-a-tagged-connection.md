@@ -1,6 +1,6 @@
 # ledger-2. Verdicts were late behind scripts on a tagged connection too
 
-**Found by** a model that checked recorded histories of this round's fixes.
+**Found by** a model that checked recorded histories of the fixes since d0d74786.
 
 **How it showed.** 400 callers shared one tagged connection to a follower, and half ran long scripts. In 4 failovers of 13, the last verdict came 2.9 to 5.0 s after the election.
 

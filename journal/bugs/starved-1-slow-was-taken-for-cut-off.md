@@ -1,6 +1,6 @@
 # starved-1. Starved nodes took each other for gone
 
-**Found by** a model that reviewed the round's work. It moved 64 groups at once on 20 nodes that shared eight cores, under load, and killed two.
+**Found by** a model that reviewed the fixes since d0d74786. It moved 64 groups at once on 20 nodes that shared eight cores, under load, and killed two.
 
 **How it showed.** 251 elections deposed healthy leaders, and nodes of the majority said `unknown` 1,324 times.
 

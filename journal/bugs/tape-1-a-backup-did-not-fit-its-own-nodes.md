@@ -1,6 +1,6 @@
 # tape-1. `restore` refused a backup on the very nodes that it came from
 
-**Found by** a model that read the round's changes to the operator's tools.
+**Found by** a model that read the fixes to the operator's tools.
 
 **How it showed.** Three nodes with a limit of 16 MiB held 2 MiB of keys, and served plain `GETSET`s of 20 KB. Their backup was whole, but `restore` said that it did not fit on them.
 

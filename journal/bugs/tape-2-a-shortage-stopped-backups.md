@@ -1,6 +1,6 @@
 # tape-2. `backup` failed, with a false reason, amid plain writes with large replies
 
-**Found by** a model that read the round's changes to the operator's tools.
+**Found by** a model that read the fixes to the operator's tools.
 
 **How it showed.** A small node served `GETEX`s of 200 KB. Three backups of four said that "the group commits nothing". d0d74786 did the same.
 

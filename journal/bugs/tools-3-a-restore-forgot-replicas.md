@@ -8,6 +8,6 @@
 
 **Fix.** The header holds both (`server.Layout`), and a restore keeps them as far as its nodes allow. One or two replicas on as many nodes are not recorded: otherwise a trial on one machine, restored onto five, would have a single copy of each key.
 
-**Cost.** Older backups lack the two, and older releases ignore them. A restore still does not check that the data fits smaller nodes.
+**Cost.** Older backups lack the two, and older releases ignore them. That a restore did not check that the data fits is [backup-2](backup-2-a-restore-does-not-check-for-room.md).
 
 **Tests.** TestARestoreKeepsTheReplicasAndTheLeadersZone.
