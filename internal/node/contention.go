@@ -9,7 +9,7 @@ import (
 )
 
 // Asking the kernel takes a file for each thread. So a node does it only
-// after contentionInterval, and once it has used contentionWork of processor time.
+// after contentionInterval, and once it has used contentionWork of processor time or the monitor asks.
 const (
 	contentionInterval = 100 * time.Millisecond
 	contentionWork     = 60 * time.Millisecond
@@ -32,8 +32,9 @@ func (c *contention) check(n *Node, elapsed time.Duration, m *health.Monitor) {
 	if c.lap != nil || elapsed-c.looked < contentionInterval {
 		return
 	}
+	first := c.looked == 0 // that lap only starts the meter, so it must not be the one that the monitor asks for
 	c.looked = elapsed
-	if used := cputime.Used(); used-c.used >= contentionWork {
+	if used := cputime.Used(); first || used-c.used >= contentionWork || m.WantsProcessorTime() {
 		c.used = used
 		c.lap = n.startTask(n.sender.task, func() { c.ran, c.denied = c.meter.Lap() })
 	}

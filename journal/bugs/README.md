@@ -464,7 +464,7 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [K50. One client's fast clock made others get `no-room` after a shortage](K50-a-fast-clock-prolonged-a-shortage.md)
 - [K51. A crowd of the feed's readers makes holds fail](K51-a-crowd-of-readers-makes-holds-fail.md) **open**
 - [K52. A plain write that takes over 400 ms from the proxy to its node is always refused](K52-a-slow-way-from-the-proxy.md) **open**
-- [K55. A leader that runs long scripts passes for starved](K55-a-busy-leader-passes-for-starved.md)
+- [K55. A leader that runs long scripts passed for starved](K55-a-busy-leader-passes-for-starved.md)
 - [kernel-1. One group that could not commit stopped its leader's healthy groups](kernel-1-a-stalled-group-held-up-healthy-ones.md)
 - [kernel-2. `t[i] = f()` used another index than in Redis](kernel-2-a-store-used-an-earlier-index.md)
 - [kernel-3. While outcomes were out of room, a group did only 16 releases a round](kernel-3-a-shortage-let-in-16-releases-a-round.md)

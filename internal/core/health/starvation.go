@@ -14,18 +14,22 @@ import (
 type starvation struct {
 	ran, denied float64 // seconds, decayed with stallWindow as time constant
 	at          time.Duration
+	wanted      bool // a judgement waits for the next measure
 }
 
 // NoteProcessorTime records that since the last call this node's threads have run for so long,
 // and have been kept from a core for so long by anything but each other.
 func (m *Monitor) NoteProcessorTime(ran, denied time.Duration) {
 	s := m.starvation.decayed(m.elapsed)
-	m.starvation = starvation{s.ran + ran.Seconds(), s.denied + denied.Seconds(), m.elapsed}
+	m.starvation = starvation{s.ran + ran.Seconds(), s.denied + denied.Seconds(), m.elapsed, false}
 }
+
+// WantsProcessorTime reports whether [Monitor.NoteProcessorTime] should be called soon, however little this node has run.
+func (m *Monitor) WantsProcessorTime() bool { return m.starvation.wanted }
 
 func (s starvation) decayed(now time.Duration) starvation {
 	decay := math.Exp(-float64(now-s.at) / float64(stallWindow))
-	return starvation{s.ran * decay, s.denied * decay, now}
+	return starvation{s.ran * decay, s.denied * decay, now, s.wanted}
 }
 
 // share is at most 1, which is a node at half speed. A node counts as
@@ -33,6 +37,25 @@ func (s starvation) decayed(now time.Duration) starvation {
 func (s starvation) share(now time.Duration) float64 {
 	s = s.decayed(now)
 	return min(s.denied/max(s.ran, idleCores*stallWindow.Seconds()), 1)
+}
+
+// underLoad is the share that this node would have if it were busy.
+func (s starvation) underLoad() float64 {
+	if s.ran == 0 {
+		return 0
+	}
+	return min(s.denied/s.ran, 1)
+}
+
+// stalledBeyond returns by how much a neighbour stalls more than is usual, and than this node would with its load.
+// Shares alone would not do: on a host that keeps all waiting alike, whichever node leads has the largest.
+func (m *Monitor) stalledBeyond(own, usual reading) float64 {
+	beyond := (own.stalled - 2*max(usual.stalled, m.starvation.underLoad())) / stallLimit
+	if beyond > 1 && !own.peer.slow && m.elapsed-m.starvation.at > freshMeasure {
+		m.starvation.wanted = true // an idle node measures seldom, and the trouble may have begun since
+		return 0
+	}
+	return beyond
 }
 
 // stalled returns, from 0 to 1, how much the neighbour has lately had work and not run. Its kernel

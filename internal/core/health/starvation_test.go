@@ -110,3 +110,63 @@ func TestAStarvedNodeStaysSuspectedOverAnIdleLink(t *testing.T) {
 		t.Errorf("it is cleared after %v", took)
 	}
 }
+
+// A sharedHost keeps each of its nodes waiting for the same share of the time that it runs.
+// The first node leads. Like real ones, the nodes measure after 60 ms of work, or when their monitor asks.
+type sharedHost struct {
+	*mesh
+	unnoted map[cluster.NodeID]coreUse // in seconds
+}
+
+func newSharedHost() sharedHost {
+	h := sharedHost{newMesh(), map[cluster.NodeID]coreUse{}}
+	h.echoing = true
+	return h
+}
+
+func (h sharedHost) work(limit time.Duration, use func(cluster.NodeID) coreUse, done func() bool) time.Duration {
+	const lap = 100 * ms
+	return h.until(limit, func() bool {
+		for _, id := range nodes {
+			if h.now%lap != 0 {
+				break
+			}
+			u := h.unnoted[id]
+			u = coreUse{u.runs + use(id).runs*lap.Seconds(), u.denied + use(id).denied*lap.Seconds()}
+			if m := h.monitors[id]; u.runs >= 0.06 || m.WantsProcessorTime() {
+				m.NoteProcessorTime(time.Duration(u.runs*1e9), time.Duration(u.denied*1e9))
+				u = coreUse{}
+			}
+			h.unnoted[id] = u
+		}
+		return done()
+	})
+}
+
+func TestABusyLeaderIsNotBlamedForAHostThatKeepsItsIdleFollowersWaitingToo(t *testing.T) {
+	for _, leader := range []float64{0.5, 1, 3} {
+		for _, follower := range []float64{0.02, 0.1} {
+			for calm := time.Duration(0); calm < 4*time.Second; calm += 700 * ms {
+				waiting := func(share float64) func(cluster.NodeID) coreUse {
+					return firstAndRest(coreUse{leader, leader * share}, coreUse{follower, follower * share})
+				}
+				h := newSharedHost()
+				h.work(calm, waiting(0.02), h.anyAgreed)
+				if took := h.work(3*time.Second, waiting(0.8), h.anyAgreed); took != never {
+					t.Fatalf("a leader on %v cores, with followers on %v, is suspected %v into a spell that began at %v", leader, follower, took, calm)
+				}
+			}
+		}
+	}
+}
+
+func TestIdleFollowersDemoteALeaderThatAloneIsKeptWaiting(t *testing.T) {
+	h, follower := newSharedHost(), coreUse{0.02, 0.001}
+	h.work(4*time.Second, firstAndRest(coreUse{1, 0.05}, follower), h.anyAgreed)
+	if h.work(time.Second, firstAndRest(coreUse{1, 1}, follower), h.agreed) == never {
+		t.Fatal("it is not demoted")
+	}
+	if took := h.work(5*time.Second, firstAndRest(coreUse{0.5, 0.5}, follower), func() bool { return !h.agreed() }); took != never {
+		t.Errorf("it is cleared after %v", took)
+	}
+}

@@ -33,6 +33,8 @@ const (
 
 	starvedTurn = 5 // election timeouts; see TurnTime
 
+	freshMeasure = 100 * time.Millisecond // see stalledBeyond
+
 	// See slowness.
 	lagLasts      = time.Second // at a slowness of 1; at 4, a quarter of that
 	leastPeriod   = 75 * time.Millisecond
