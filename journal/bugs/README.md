@@ -358,7 +358,7 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [doors-2. A renewed node with a slow clock refused older certificates](doors-2-a-renewed-node-refused-older-certificates.md)
 - [doors-3. A distant fleet never got into a small node](doors-3-a-distant-fleet-never-got-in.md)
 - [doors-4. `changes` and `user` hung under flock(1)](doors-4-tools-hung-under-flock.md)
-- [doubt-1. Unread replies hide a half-close behind a full window](doubt-1-unread-replies-hide-a-half-close.md) **open**
+- [doubt-1. Unread replies hide a half-close behind a full window](doubt-1-unread-replies-hide-a-half-close.md)
 - [edge-2. The packages retried a cancelled write without end](edge-2-the-packages-retried-without-end.md)
 - [edge-3. A change of secret made go-redis run part of a pipeline twice](edge-3-a-revocation-within-a-pipeline.md)
 - [edge-4. The packages said `unknown` of writes that the proxy had never sent](edge-4-unknown-for-writes-that-were-never-sent.md)

@@ -1,13 +1,15 @@
 # doubt-1. Unread replies hide a half-close behind a full window
 
-**Expected to fail:** TestUnreadRepliesDoNotHideAHalfCloseBehindAFullWindow.
-
 **Found by** a model that tried to refute the journal's proofs. [gateway-13](gateway-13-a-stall-hid-a-hang-up.md) had called this a limit.
 
 **How it showed.** A client left large replies unread, filled the node's window, and closed its sending half. Its `DEL` ran over 2 s later, in six runs of six. d0d74786 does the same.
 
-**Cause.** `mayHideEnd` exempts a connection with unread replies, since its close is a reset. A half-close is none.
+**Cause.** `mayHideEnd` exempted a connection with unread replies, since its close is a reset. A half-close is none.
 
-**Not mended yet.** A node cannot tell that client from one that is still writing, but it can refuse both. Without the exemption, no `DEL` ran late in six runs.
-A live client that writes its whole pipeline first was then refused behind a queue of 2.5 s, in three runs of three. With no queue, none of 1.2 million such writes was.
-That would widen [sight-1](sight-1-plain-load-hides-a-client.md), and has not been tried at the proxy or under load.
+**Fix.** The exemption is gone. A node cannot tell that client from one that is still writing, so it refuses both. The finder's `DEL` ran late in three tries of three before, and in none after.
+
+**Cost.** This widens [sight-1](sight-1-plain-load-hides-a-client.md) to a live client that writes a long pipeline before it reads. Behind a queue of 2.5 s it was refused in three runs of three.
+With no queue, we sent such pipelines of 100,000 to 500,000 `SET`s, from one client or four, to a node and to a proxy. On five cores none was refused.
+With all processes on one core, four pipelines of 200,000 at the proxy had 31% refused, and none with the exemption. The other seven cases had none. Each ran once.
+
+**Test.** TestUnreadRepliesDoNotHideAHalfCloseBehindAFullWindow fails without the fix.

@@ -11,4 +11,4 @@
 **Test.** TestNoReplyRevivesALeaseOnceItsClientHasBeenOutOfSight: `alert` and `unread`.
 
 **A second case (sight-3).** A model that tested this fix left a reply of 300 KB unread, and then ended TLS. Its `DEL` ran 2 s later. A client with unread replies was exempt, since its close is a reset; but the end of TLS is none.
-Only a client that has also filled the window is now exempt. TestUnreadRepliesDoNotHideTheEndOfTLS fails without that.
+That exemption was narrowed, and [later removed](doubt-1-unread-replies-hide-a-half-close.md). TestUnreadRepliesDoNotHideTheEndOfTLS fails without that.

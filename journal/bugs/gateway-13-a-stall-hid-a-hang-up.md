@@ -30,7 +30,7 @@ Taking the writes back until the next reply is acknowledged would not do: a clie
 
 **Cost.** A bulk load of plain writes that gets no reply for 400 ms has up to 16 MiB refused, as in a failover of that length. With TLS, so has any pipeline for which the reader waits that long without a reply. [Load alone can cause that](sight-1-plain-load-hides-a-client.md).
 
-**Left open,** as [doubt-1](doubt-1-unread-replies-hide-a-half-close.md). A client that has filled its own buffer with unread replies, and closes only its sending half or TLS behind a full window, looks like one that is still writing its pipeline.
+**Mended later,** as [doubt-1](doubt-1-unread-replies-hide-a-half-close.md). A client that has filled its own buffer with unread replies, and closes only its sending half or TLS behind a full window, looks like one that is still writing its pipeline.
 
 **A lead, mended.** If TLS already held the next commands, a read for the lookahead gave them its own, later date (TestInputThatTLSHadAlreadyKeepsItsDate).
 

@@ -97,10 +97,7 @@ func (c *Conn) lastSign(now time.Duration, peer socket.PeerState) time.Duration 
 }
 
 // mayHideEnd reports whether the client may have ended its input, though the kernel does not say so.
-// Behind a full window, the end waits in the client's machine. But with replies unread, a close is a reset, which does not wait.
+// Behind a full window, the end waits in the client's machine.
 func (c *Conn) mayHideEnd() bool {
-	if c.kernel.Unread() >= windowFull && c.kernel.Input().Window < windowOpen {
-		return socket.Unacknowledged(c.Conn) == 0
-	}
-	return c.Encrypted
+	return c.Encrypted || c.kernel.Unread() >= windowFull && c.kernel.Input().Window < windowOpen
 }

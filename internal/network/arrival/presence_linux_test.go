@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	labmark "github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/lease"
 )
 
@@ -87,7 +86,6 @@ func TestUnreadRepliesDoNotHideTheEndOfTLS(t *testing.T) {
 }
 
 func TestUnreadRepliesDoNotHideAHalfCloseBehindAFullWindow(t *testing.T) {
-	bug := labmark.OpenBugAtTimes(t, "doubt-1", "still renewed")
 	client, accept := connect(t, "tcp")
 	c := accept()
 	io.WriteString(client, "a")
@@ -97,6 +95,6 @@ func TestUnreadRepliesDoNotHideAHalfCloseBehindAFullWindow(t *testing.T) {
 	closeWrite(client)
 	time.Sleep(overBound)
 	if !lateByClient(l) {
-		bug.Error("the lease is still renewed")
+		t.Error("the lease is still renewed")
 	}
 }
