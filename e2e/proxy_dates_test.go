@@ -239,12 +239,27 @@ func servedForTwoTimeouts(t *testing.T, greeting ...any) bool {
 // A shared connection has 1.5 MB unanswered at all times, and the proxy's reader waits at each MGET.
 func TestASteadyStreamWithABacklogIsNoPipeline(t *testing.T) {
 	mark.Large(t)
+	if streamIsRefusedEarly(t, 50, 1000) {
+		t.Fail()
+	}
+}
+
+// It has 60 MB unanswered, which is more than the proxy reads ahead.
+func TestASteadyStreamWithAHugeBacklogIsNoPipeline(t *testing.T) {
+	mark.Large(t)
+	open := mark.OpenBugAtTimes(t, "scout-2", "refused long before")
+	if streamIsRefusedEarly(t, 40, 50_000) {
+		open.Error("commands were refused long before their timeout")
+	}
+}
+
+// streamIsRefusedEarly keeps 30 runs of so many writes unanswered, with values of that size.
+func streamIsRefusedEarly(t *testing.T, writes, size int) bool {
 	t.Parallel()
 	c := startCluster(t, local.Config{Nodes: 1})
-	conn := dial(t, startSidecar(t, c).addr)
+	conn := dial(t, startSidecar(t, c, "--timeout", "2.5s").addr)
 	conn.do("HELLO", 2)
-	const writes = 50
-	commands := strings.Repeat("SET n "+strings.Repeat("v", 1000)+"\r\n", writes) + "MGET a b\r\n"
+	commands := strings.Repeat("SET n "+strings.Repeat("v", size)+"\r\n", writes) + "MGET a b\r\n"
 	sent := make(chan time.Time, 30)
 	go func() {
 		defer close(sent)
@@ -267,7 +282,5 @@ func TestASteadyStreamWithABacklogIsNoPipeline(t *testing.T) {
 		slowest = max(slowest, time.Since(at))
 	}
 	t.Logf("%d were served and %d refused; the slowest took %v", served, refused, slowest)
-	if refused > 0 && slowest < time.Second {
-		t.Fail()
-	}
+	return refused > 0 && slowest < time.Second
 }

@@ -1,13 +1,25 @@
-# scout-1. The proxy takes a library's steady stream for one pipeline
+# scout-1. The proxy took a library's steady stream for one pipeline
 
-**Open, and no test shows it yet.** It is also scout-2.
-
-**Found by** a model that tested the second fix of gateway-5, which caused it.
+**Found by** a model that tested the second fix of [gateway-5](gateway-5-a-pipelines-timeouts-added-up.md), which caused it.
 
 **How it showed.** A client sent `HELLO`, writes at its own pace, and a read of two slots every 10 ms.
 At 30 MB/s with no fault, its replies stopped for half of each second, and in two runs of three 45% of its writes were refused. At 2 MB/s, a pause of the nodes for 1.5 s brought 1.6 s more of silence and refusals.
-A stream with over 16 MiB in flight was refused for good after 2.5 s. None of this shows without `HELLO`, or before that fix.
 
-**Cause.** `readToLull` holds back replies to see whether the input stops, and a stream with its own pace does not. The last case passes `maxUnanswered`.
+**Cause.** `readToLull` holds back replies to see whether the input stops, and a stream with its own pace does not. Its flood ended only once the reader had waited for half of the flood's age.
+So the time in which the reader was busy counted as proof of a fast sender, and had to be made up for by as much silence.
 
-**Not mended.** The fix was kept, since these refusals are true, and the bug that it mends runs writes twice.
+**Fix.** The rule stays: a flood ends if its sender needs half of the time just to send it. But that time is now estimated from a sample of the sender's pace, which is the bytes that came while the reader waited for 40 ms and a sixteenth of the flood's age.
+
+A simpler rule would end the flood after any such wait. It was not built: a pipeline on a link of 1 Gbit/s makes the reader wait too, and would get a new timeout each time.
+
+| Load, on four shared cores | Before | After |
+|---|---|---|
+| 30 MB/s, no fault | three gaps of about 0.5 s in each of two runs | no gap of over 0.3 s and no refusal, in three runs |
+| 2 MB/s, nodes paused for 1.5 s | 1.6 s more of silence, 6,371 refusals | 0.3 s more, 3,480 |
+| go-redis's pipelines of 10 to 500 MB, over TCP and a Unix socket | all 16 ran once, in 2.7 to 3.9 s | the same |
+
+**Cost.** A stream that keeps its reader busy still pauses for a sample or two, and a write that comes in a pause is timed from the flood's start. Over 16 MiB in flight is [scout-2](scout-2-a-stream-with-a-huge-backlog.md).
+
+**Tests.** TestAStreamWithItsOwnPaceSoonEndsItsFlood fails without the fix. TestAPipelineThatComesFasterThanItWasServedStaysAFlood holds the other side.
+
+**Changed test.** TestASteadyStreamWithABacklogIsNoPipeline ran for 5 s at a proxy whose timeout was a minute, so it could not fail. That is now 2.5 s.

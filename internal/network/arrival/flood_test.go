@@ -1,0 +1,40 @@
+package arrival
+
+import (
+	"testing"
+	"time"
+)
+
+// readAhead has a flood begin a second into the test, and be read by a busy reader for its age.
+// The reader then gets a burst after each wait. It returns how long that goes on until the flood ends, or 16 MiB have come.
+func readAhead(age time.Duration, bytes, burst int, wait time.Duration) (took time.Duration, ended bool) {
+	const start = time.Second
+	var f flood
+	f.add(1, start, 0, start)
+	f.add(bytes, start, 0, start+age)
+	for ahead := 0; ahead < 16<<20 && f.date == start; ahead += burst {
+		took += wait
+		f.add(burst, start+age+took, wait, start+age+took)
+	}
+	return took, f.date != start
+}
+
+func TestAStreamWithItsOwnPaceSoonEndsItsFlood(t *testing.T) {
+	const every = 10 * time.Millisecond
+	for _, burst := range []int{20 << 10, 300 << 10} {
+		for _, age := range []time.Duration{400 * time.Millisecond, 1500 * time.Millisecond, 3 * time.Second} {
+			if took, ended := readAhead(age, burst*int(age/every), burst, every); !ended || took > 3*Lull+age/6 {
+				t.Errorf("with %d bytes in each %v, a flood of %v held back replies for %v, and its end is %t", burst, every, age, took, ended)
+			}
+		}
+	}
+}
+
+// It comes at 1 Gbit/s, and the reader waits for every byte.
+func TestAPipelineThatComesFasterThanItWasServedStaysAFlood(t *testing.T) {
+	for _, age := range []time.Duration{400 * time.Millisecond, 2500 * time.Millisecond} {
+		if took, ended := readAhead(age, int(age.Seconds()*10e6), 125_000, time.Millisecond); ended {
+			t.Errorf("a flood of %v ended after %v", age, took)
+		}
+	}
+}
