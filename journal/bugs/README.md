@@ -524,7 +524,7 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [scout-1. The proxy took a library's steady stream for one pipeline](scout-1-a-steady-stream-is-taken-for-a-pipeline.md)
 - [scout-2. The proxy refuses a library's stream that has over 16 MiB in flight](scout-2-a-stream-with-a-huge-backlog.md) **open**
 - [scout-4. A long script without a loop passes for short](scout-4-a-long-script-passes-for-short.md)
-- [scout-5. Slow readers at a starved proxy lose large replies](scout-5-slow-readers-lose-large-replies.md) **open**
+- [scout-5. Slow readers at a starved proxy lost large replies](scout-5-slow-readers-lose-large-replies.md)
 - [seller-1. Node's `finishCarts` broke carts with a key that is not UTF-8](seller-1-node-damaged-a-carts-keys.md)
 - [seller-2. After an interrupted call, Python gave the next caller its reply](seller-2-a-reply-went-to-the-next-caller.md)
 - [seller-3. A repeated cart refunded tickets that it had sold](seller-3-a-sold-part-was-voided.md)

@@ -47,7 +47,7 @@ type Request struct {
 	Overtakes bool // Write: it is a cancellation that has no order to keep
 	Proxied   bool // Write: its sender takes a refusal as true of this attempt alone
 
-	Waited time.Duration // since its command can first have come; only a proxy heeds it
+	Waited time.Duration // since its command can first have come; only a proxy heeds it, and updates it if the response is yet to be fetched
 	Queued time.Duration // Write, Fate: for how long the node had held its command, behind others of its source
 	Came   time.Duration // Write, Fate: the node notes here when it got the request, by its running time
 

@@ -39,7 +39,7 @@ func (d *driver) cancel(t settle.Ticket, id outcome.ID) {
 }
 
 func (d *driver) Ask(node cluster.NodeID, term uint64, ids []outcome.ID, tickets []settle.Ticket) {
-	q := &question{ids: slices.Clone(ids), tickets: slices.Clone(tickets)}
+	q := &question{term: term, ids: slices.Clone(ids), tickets: slices.Clone(tickets)}
 	x := exchange{group: (*group)(d), kind: settle.Fate, question: q}
 	for t, id := range x.tickets() {
 		x.group.observe(Asked, t, id, term, Report{})

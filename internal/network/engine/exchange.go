@@ -42,6 +42,7 @@ const (
 )
 
 type question struct {
+	term    uint64
 	ids     []outcome.ID
 	tickets []settle.Ticket
 	text    chan []byte // getTopology: it has room for the reply, which is nil if it is lost
@@ -153,7 +154,10 @@ func (rc *receiver) lose(x *exchange, cause error) {
 }
 
 func (rc *receiver) fates(x *exchange, r resp.Reply) error {
-	if head := r.Next(); head.IsError() {
+	if head := r.Next(); head.IsError() && len(x.question.ids) > 1 && bytes.HasPrefix(head.Text, []byte("ERR reply too large")) {
+		rc.askInHalves(x)
+		return nil
+	} else if head.IsError() {
 		rc.answerAll(x, errorAnswer(ServerError(head.Text)))
 		return nil
 	} else if int(head.N) != len(x.question.ids) {
@@ -167,6 +171,15 @@ func (rc *receiver) fates(x *exchange, r resp.Reply) error {
 		rc.answer(x, t, id, a)
 	}
 	return nil
+}
+
+// askInHalves repeats a question whose writes' replies do not fit in one. Each fits alone, so the error is about none of them.
+func (rc *receiver) askInHalves(x *exchange) {
+	g, q, half := x.group, x.question, len(x.question.ids)/2
+	g.lock(rc.now, nil)
+	(*driver)(g).Ask(rc.node.id, q.term, q.ids[:half], q.tickets[:half])
+	(*driver)(g).Ask(rc.node.id, q.term, q.ids[half:], q.tickets[half:])
+	g.unlock(nil)
 }
 
 func (rc *receiver) read(x *exchange, r resp.Reply) error {

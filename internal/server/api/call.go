@@ -42,7 +42,6 @@ type call struct {
 	read          time.Duration // when its command was
 	block         time.Duration // for which it has asked to wait
 	began         time.Duration // when it was last run
-	used          time.Duration // of a proxy's timeout, when it was last answered
 	kept          int           // bytes that its form keeps
 	overcommitted int64         // see overcommit
 	fetched       int64         // bytes of responses that it has asked for, which are part of its cost

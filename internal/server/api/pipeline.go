@@ -247,7 +247,7 @@ func (p *pipeline) collect(k *call) {
 	if k.overcommitted > 0 {
 		p.endOvercommit(k)
 	}
-	k.state, k.incomplete, k.used = answered, k.canComplete(), k.waited()
+	k.state, k.incomplete = answered, k.canComplete()
 	if k.incomplete && k.lacking == nil {
 		k.lacking = p.lacking.PushBack(k)
 	}

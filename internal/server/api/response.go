@@ -131,7 +131,7 @@ func (p *pipeline) fetch(k *call, size int64) (started bool) {
 			p.guess.learn(int(r.Outcome.Result.N))
 			all.left.Add(1)
 			fetch := request.Fetch(r, fetcher{r, all})
-			fetch.Waited = k.waitedToFetch()
+			fetch.Waited = k.waitedToFetch(r)
 			p.batch = append(p.batch, fetch)
 		}
 	}
@@ -139,13 +139,13 @@ func (p *pipeline) fetch(k *call, size int64) (started bool) {
 	return true
 }
 
-// waitedToFetch returns how much of a proxy's timeout is gone when k's fetch begins. A wait for room does not count, since a
+// waitedToFetch returns how much of a proxy's timeout is gone when the fetch for r begins. A wait for room does not count, since a
 // client that reads slowly is still owed its replies. But it does behind a fetch that has failed, or their timeouts would add up.
-func (k *call) waitedToFetch() time.Duration {
+func (k *call) waitedToFetch(r *request.Request) time.Duration {
 	if k.pipeline.fetchFailed > k.came {
 		return k.waited()
 	}
-	return k.used
+	return r.Waited
 }
 
 // A fetcher owns the fetch of one request's response.

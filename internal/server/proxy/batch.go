@@ -222,6 +222,9 @@ func (e unsent) Error() string {
 }
 
 func (b *batch) finish(r *request.Request) {
+	if r.LacksResponse() { // the Server may not look at r until a slow client has taken the replies before it
+		r.Waited = b.up.engine.Now() - r.Came
+	}
 	b.up.counts.add(r)
 	r.Owner.Finished(r)
 }

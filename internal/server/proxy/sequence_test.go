@@ -35,7 +35,8 @@ type moodyNode struct {
 	sequences int
 	gathers   int // after a sequence, so many of its parts must be asked about before any is answered
 	gathered  map[outcome.ID][]*request.Request
-	answers   []outcome.Status // to the writes in turn, which are then not executed; the last is repeated
+	answers   []outcome.Status            // to the writes in turn, which are then not executed; the last is repeated
+	takes     func(*request.Request) bool // a request that it will answer itself
 }
 
 func (n *moodyNode) Map() (*cluster.Map, <-chan struct{}) {
@@ -47,6 +48,9 @@ func (n *moodyNode) Submit(reqs []*request.Request) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for _, r := range reqs {
+		if n.takes != nil && n.takes(r) {
+			continue
+		}
 		switch r.Kind {
 		case request.Write:
 			n.write(r)
