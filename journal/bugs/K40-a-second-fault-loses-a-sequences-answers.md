@@ -1,6 +1,6 @@
 # K40: a second fault loses the answers of a sequence
 
-**Found by** the model that designed [sequences](../27-reads-between-writes.md), and by [the audit](../175-a-scripts-reply-in-a-pipeline.md). **The lost reply is a limit, and the lost verdict an open bug without a marked test.** Both are argued from the code.
+**Found by** the model that designed [sequences](../27-reads-between-writes.md), and by [the audit](../175-a-scripts-reply-in-a-pipeline.md). **The lost reply is a limit, and the lost verdict an open bug.**
 
 **How it shows.** Pipelined commands travel as one sequence, which commits. If their answers are lost, and the node or proxy then cannot reach the group, a write gets `COMMITTED` or `unknown`. A reply of over about 60 bytes can be lost in the same way.
 
@@ -17,3 +17,5 @@ To put the transcript in every answer only moves the loss to that answer. A prox
 A model that tried to refute this went further: a bit for each part, in every answer that says that the sequence committed, would give the verdict for clients' IDs too.
 
 **Tests.** TestTheWritesOfASequenceThatIsKnownToHaveCommittedAreNotUnknown and TestACancelledPartOfASequenceIsNotCalledCommitted hold both sides of the limit.
+
+**Expected to fail:** TestAPartWithItsOwnIDIsNotUnknownOnceItsSequenceIsKnownToHaveCommitted. It gives a node the real answer of a group that has forgotten the transcript, and then cuts it off.

@@ -437,7 +437,7 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [instant-7. A backup of different instants exited with 0](instant-7-a-backup-of-different-instants-exited-with-0.md)
 - [K1. The originals of three moved folders served at once, without a committed write](K1-three-moved-folders-served-at-once.md)
 - [K9. A deposed leader said `no-room` of a committed ID](K9-a-deposed-leader-said-no-room.md)
-- [K12. `DBSIZE` was wrong in two old libraries](K12-dbsize-in-two-old-libraries.md)
+- [K12. `DBSIZE` was wrong in two old libraries](K12-dbsize-in-two-old-libraries.md) **open**
 - [K13. Time was lost when leaders died before their first stamps](K13-a-trimmed-log-renamed-its-stamp.md)
 - [K15. Suspicions of wrong answers that were never settled](K15-suspicions-that-were-never-settled.md)
 - [K17. After a loss by old copies, the node with the true history panicked at each start](K17-the-true-history-panicked-at-each-start.md)
