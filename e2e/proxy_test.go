@@ -23,6 +23,7 @@ import (
 	"github.com/redis/rueidis"
 
 	"github.com/tallyhoe/verdict/internal/lab/local"
+	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/lease"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/network/auth"
@@ -100,11 +101,28 @@ func TestProxyServesStockClients(t *testing.T) {
 
 func TestProxyRepliesAsANodeDoes(t *testing.T) {
 	t.Parallel()
+	compareProxyWithNode(t, rand.Uint64())
+}
+
+// A stall that the commands themselves cause would be in every run.
+func TestProxyRepliesAsANodeDoesWithoutAReset(t *testing.T) {
+	mark.Large(t)
 	seed := rand.Uint64()
+	for range 3 {
+		if compareProxyWithNode(t, seed) == 0 {
+			return
+		}
+	}
+	t.Errorf("with seed %d, a server stood still in each run", seed)
+}
+
+// compareProxyWithNode returns how often the servers had to be reset.
+func compareProxyWithNode(t *testing.T, seed uint64) (resets int) {
 	rnd := rand.New(rand.NewPCG(seed, 0))
 	node := dial(t, startCluster(t, local.Config{Nodes: 1}).Addrs()[0])
 	proxy := dial(t, startSidecar(t, startCluster(t, local.Config{Nodes: 1})).addr)
-	// If the machine stands still, one server may refuse what the other executes. Both are then reset, and sent the same again.
+	// If the machine stands still, one server may refuse what the other executes. The replies
+	// before that are still compared. Both are then reset, and sent the same again.
 	reset := func(c *conn) {
 		c.do("UNWATCH")
 		for _, key := range scanKeys(c, "*") {
@@ -115,12 +133,14 @@ func TestProxyRepliesAsANodeDoes(t *testing.T) {
 		eventually(t, "neither server stands still", func() bool {
 			want, nodeStood := repliesOrStall(node, commands)
 			got, proxyStood := repliesOrStall(proxy, commands)
-			if nodeStood || proxyStood {
-				reset(node)
-				reset(proxy)
-				return false
-			}
+			stood := nodeStood || proxyStood
 			for i := range commands {
+				if stood && (isUnserved(got[i].Value) || isUnserved(want[i].Value)) {
+					resets++
+					reset(node)
+					reset(proxy)
+					return false
+				}
 				if !reflect.DeepEqual(got[i], want[i]) {
 					t.Fatalf("seed %d, command %d, %.50q: got %.99v, want %.99v", seed, i, commands[i], got[i], want[i])
 				}
@@ -158,6 +178,11 @@ func TestProxyRepliesAsANodeDoes(t *testing.T) {
 	reset = func(c *conn) { c.store("{l}0", large) }
 	compare(get, []any{"STRLEN", "{l}1"}, get, grow, get, grow, []any{"MGET", "{l}0", "{l}1", "{l}2", "{l}3", "{l}0"})
 	compare([]any{"MULTI"}, get, []any{"DEL", "{l}0"}, get, []any{"EXEC"})
+	return resets
+}
+
+func isUnserved(reply any) bool {
+	return slices.ContainsFunc([]string{"NOTAPPLIED", "NOTREADY", "REFUSED", "UNKNOWN", "COMMITTED"}, func(code string) bool { return isError(reply, code) })
 }
 
 // refusedAsLate reports whether reply refuses a plain write whose lease can have ended, as that of a large one does on a busy machine.

@@ -15,6 +15,8 @@
 TestNoFailoverMakesAPipelinesWriteLate runs their scenarios, and that of the scripts, among the large tests, and allows no late write in any round.
 That at once showed [a regression](spared-1-a-frozen-new-leader-outlasts-the-leases.md). TestAlternatingPipelineOutlivesLeaders is not among them, and stays looser.
 The judges that had been loosened for [K37](history-18-a-starved-cold-start.md) and [K38](K38-the-proxy-said-unknown-without-a-cut.md) were already strict again.
+TestProxyRepliesAsANodeDoes had thrown away a whole batch's replies at a stall, and the keys so far. It now compares those before the first refusal.
+TestProxyRepliesAsANodeDoesWithoutAReset, a large test, demands that one of three runs with the same seed has no reset at all.
 
 **Unchanged.** TestChaos's run did not fail: see [K15](K15-suspicions-that-were-never-settled.md). TestAControllersQuestionsShowThatItRuns is [F20](F20-a-test-waited-for-a-former-controller.md), and TestVerdictsArePromptInASurge shows [P1](P1-late-verdicts-in-a-surge.md).
 The three tests of busy leaders and TestTheTutorialsCommands (K56) are large tests, and were not run under load again.
