@@ -32,6 +32,7 @@ func (b *batch) endSequence(report engine.Report, transcript []byte) {
 }
 
 // lookUp returns a request that gets the answer of a write that has committed. It is a cancellation that comes too late.
+// It has no hash, so its answer is that of whatever command has the ID.
 func lookUp(id outcome.ID, room int32) *request.Request {
 	return &request.Request{Kind: request.Write, ID: id, Write: command.NewVoid(outcome.Cancelled), ResponseRoom: room}
 }
@@ -58,7 +59,7 @@ func (b *batch) answerParts(report engine.Report, transcript []byte) {
 		}
 	}
 	if len(rest) == 0 {
-		b.recall(performed)
+		b.recall(report.ID, performed)
 		return
 	}
 	request.GiveResponses(performed, rest)
@@ -77,7 +78,7 @@ func (b *batch) answerParts(report engine.Report, transcript []byte) {
 
 // recall finishes the parts whose answers were lost with their transcript. The table of outcomes has the writes'. Those are
 // all asked for at once, since a round for each would outlast the timeout. A read that was made again could show a later write, so it is refused.
-func (b *batch) recall(parts []*request.Request) {
+func (b *batch) recall(sequence outcome.ID, parts []*request.Request) {
 	reports := make([]engine.Report, len(parts))
 	var left atomic.Int32
 	left.Store(1) // for this function
@@ -101,11 +102,29 @@ func (b *batch) recall(parts []*request.Request) {
 		}
 		left.Add(1)
 		question := &batch{up: b.up, line: new(line), group: b.group, deadline: b.up.deadline(parts[0].Came, now)}
-		question.send(now, lookUp(part.ID, 0), func(_ *batch, report engine.Report, _ []byte) {
+		var end step = func(_ *batch, report engine.Report, _ []byte) {
 			report.Err, report.Unexecuted = nil, false // they are not about the write
 			reports[i] = report
 			answered()
-		})
+		}
+		if part.ID != command.PartID(sequence, i) {
+			end = confirm(part, end)
+		}
+		question.send(now, lookUp(part.ID, 0), end)
 	}
 	answered()
+}
+
+// confirm returns the step after a lookUp of a client's ID. Only the write itself can show that what has
+// committed is not another command. It is not sent before that is known, since it could then run out of its turn.
+func confirm(write *request.Request, then step) step {
+	return func(b *batch, report engine.Report, body []byte) {
+		if report.Status != outcome.Committed {
+			then(b, report, body)
+			return
+		}
+		now := b.up.engine.Now()
+		b.deadline = max(b.deadline, now+b.up.grace(now))
+		b.send(now, &request.Request{Kind: request.Write, ID: write.ID, Write: write.Write}, then)
+	}
 }

@@ -233,3 +233,24 @@ func TestTheWritesOfALostTranscriptAreRecalledInOneRound(t *testing.T) {
 		}
 	}
 }
+
+func TestARecalledWriteIsNotGivenTheOutcomeOfAnotherUnderItsID(t *testing.T) {
+	node, finished := &moodyNode{forgets: true}, make(owner, 3)
+	b := startBackend(t, node)
+	add := func(id outcome.ID, n int64) *request.Request {
+		w := command.NewTxn(nil, command.ReplySum).With(command.Step{Op: command.Add, Key: []byte("n"), N: n})
+		return &request.Request{Kind: request.Write, ID: id, Write: w, Owner: finished}
+	}
+	used, fresh := outcome.NewID(node.now(), 1, 1), outcome.NewID(node.now(), 2, 2)
+	b.Submit([]*request.Request{add(used, 1)})
+	<-finished
+	b.Submit([]*request.Request{add(used, 10), add(fresh, 100), add(used, 1)})
+	for i, want := range []struct {
+		status outcome.Status
+		sum    int64
+	}{{outcome.Reused, 0}, {outcome.Committed, 101}, {outcome.Committed, 1}} {
+		if r := <-finished; r.Outcome.Status != want.status || r.Outcome.Result.N != want.sum || r.Rejected != nil {
+			t.Errorf("write %d got %v, %v", i, r.Outcome, r.Rejected)
+		}
+	}
+}
