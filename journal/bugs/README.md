@@ -334,7 +334,7 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [consensus-3. One restart, while dead nodes were drained, stopped groups until an operator acted](consensus-3-one-start-ended-anothers-proof.md)
 - [core-1. A transaction that was told `no-room` then committed](core-1-a-refused-transaction-committed.md)
 - [cuts-1. After one hiccup, the proxy refused a library's steady stream for good](cuts-1-one-hiccup-refused-a-stream-for-good.md)
-- [cuts-2. Four kinds of long cut went unnoticed](cuts-2-long-cuts-went-unnoticed.md) **open**
+- [cuts-2. Four kinds of long cut went unnoticed](cuts-2-long-cuts-went-unnoticed.md)
 - [cuts-3. A script past a limit on depth left half a transaction](cuts-3-a-deep-script-left-half-a-transaction.md)
 - [data-1. One committed transaction killed its group's replicas at every start](data-1-a-transaction-killed-its-replicas-at-every-start.md)
 - [data-2. A pipeline through the proxy ran past the memory limit](data-2-a-sequence-ran-past-the-memory-limit.md) **open**

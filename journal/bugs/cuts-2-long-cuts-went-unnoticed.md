@@ -7,8 +7,14 @@
 | It begins within TCP's handshake, and lasts 5 s. | There is no socket to probe yet. | A handshake whose answer was sent three times counts as a cut. Twice is what one lost packet gives, so a cut of under 3 s can be missed there. |
 | Only the way to the client is cut, for 3 s. | The client's repeats of an earlier command counted as signs of it, while its `DEL` waited behind that command. | A reply that stays unacknowledged counts as silence, whatever arrives. |
 | The node is frozen during the cut. | Nobody looked while the probes went unanswered. | After a look that is a second late, two more probes sent than segments received count as a cut. One is a lost packet, so here too a cut of under 3 s can be missed. |
-| The client has left a large reply unread for 4 s, and is then cut off for 8 s. | TCP sends no keepalive while it has data to send, and probes a shut window ever more rarely. | None. The node gets at most one lost probe's worth of evidence. The fault model names this limit. |
+| The client has left a large reply unread for 4 s, and is then cut off for 8 s. | TCP sends no keepalive while it has data to send, and probes a shut window ever more rarely. | While replies wait for the client's window, a silence of 1.9 s counts as a cut. So does a look that is a second late. |
 
-For the last, to count all that blind time as a cut would refuse clients that write a whole pipeline before they read. `TCP_RTO_MAX_MS` would keep the probes coming, but needs Linux 6.15, and also ends a connection after about 15 s of silence. Both were only argued, so that case is open. No marked test shows it.
+**The last was mended later.** The node gets at most one lost probe's worth of evidence, so it must refuse a client that was cut off and one that only did not read, or serve both.
+We had feared that this would refuse clients that write a whole pipeline before they read. But their input ends the silence.
+On real nodes and proxies, clients left a reply unread for 0.3 to 7 s, and were then cut off for 2 or 8 s. Their `DEL`s undid 26 sales of 30 before the fix, and none after.
+
+**Its cost.** With no cut, a client that had left the reply unread for 7 s had its next write refused, in four tries of four. The write after that was served. After 4 s or less, none of 16 was refused. By reading, its writes that still wait at the node are refused too.
+`TCP_RTO_MAX_MS` would keep the probes coming, and so spare that client. But it needs Linux 6.15, and also ends a connection after about 15 s of silence. It was not tried.
 
 **Tests.** TestACutDuringAPauseIsFoundByItsLostProbes, TestTheFirstWriteAfterACutInTheHandshakeIsLate and TestAClientThatSendsAndAcknowledgesNothingIsCutOff. They give the rules the kernel's figures; the finder's script checked those on real links.
+The last case has TestTheSilenceOfAClientThatReadsNothingIsACutBeforeTwoSeconds and TestACutDuringAPauseIsAssumedIfTheClientReadsNothing, which fail without the fix. TestTheKernelTellsOfAClientThatReadsNothing asks a real socket.

@@ -26,6 +26,9 @@ const (
 	// From so many on, the kernel's own pace shows the end of a cut well enough.
 	enoughProbes = 10
 
+	// A client that reads nothing cannot be probed. So its silence counts as a cut, just before one of two seconds can have ended.
+	longestUnprobed = 2*socket.ProbeEvery - 2*lease.Beat
+
 	// The kernel sends all the probes of one of its ticks at once, and a queue may drop a burst of over 1,000.
 	repeatsPerTick = 256
 	kernelTick     = 10 * time.Millisecond
@@ -139,11 +142,11 @@ func (p *prober) run(ctx context.Context) {
 	}
 }
 
-// look judges what the kernel says now, and reports whether to probe again. It counts
-// only probes that the kernel has sent, so a delay of this process or machine makes no cut.
+// look judges what the kernel says now, and reports whether to probe again. Unless the client's window
+// is shut, it counts only probes that the kernel has sent, so a delay of this process or machine makes no cut.
 func (c *probed) look(in socket.Input, now time.Duration) (again bool) {
 	heard, forAnswer := now-in.Silence(), lease.Beat+min(in.LeastTrip, lease.LongestTrip)
-	if now-c.nextLook > socket.ProbeEvery && in.Deficit-c.deficit > 1 { // a cut may have come and gone while this process stood still
+	if now-c.nextLook > socket.ProbeEvery && (in.Deficit-c.deficit > 1 || in.Shut) { // a cut may have come and gone while this process stood still
 		c.cuts.begin(c.heard, now)
 		c.cuts.noteHeard(now)
 	}
@@ -156,7 +159,12 @@ func (c *probed) look(in socket.Input, now time.Duration) (again bool) {
 	switch {
 	case overdue < 0:
 		c.nextLook = now - overdue + forAnswer
-	case in.Unanswered == 0: // a late timer, or a client that reads nothing, which is probed ever more rarely
+	case in.Shut && in.Silence() < longestUnprobed:
+		c.nextLook = heard + longestUnprobed
+	case in.Shut:
+		c.cuts.begin(heard, now)
+		c.nextLook = now + answerGap
+	case in.Unanswered == 0: // a late timer
 		c.nextLook = now + max(forAnswer, min(overdue/2, socket.ProbeEvery))
 	case c.doubted == 0:
 		c.doubted, c.repeated, c.nextLook = now, 0, now+answerGap

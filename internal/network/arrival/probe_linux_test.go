@@ -106,3 +106,42 @@ func TestACutDuringAPauseIsFoundByItsLostProbes(t *testing.T) {
 		}
 	}
 }
+
+func TestTheSilenceOfAClientThatReadsNothingIsACutBeforeTwoSeconds(t *testing.T) {
+	for _, unanswered := range []int{0, 1} {
+		c := probed{cuts: new(cuts)}
+		for now := lease.Beat; now < 2*time.Second; now += lease.Beat {
+			if c.cuts.last.Load() != nil && now < 1800*time.Millisecond {
+				t.Fatalf("a silence of %v is a cut", now)
+			}
+			if c.nextLook <= now {
+				c.look(socket.Input{Shut: true, SinceAck: now, SinceData: time.Minute, Unanswered: unanswered}, now)
+			}
+		}
+		if c.cuts.last.Load() == nil {
+			t.Errorf("with %d probes unanswered, no cut was found", unanswered)
+		}
+	}
+}
+
+func TestACutDuringAPauseIsAssumedIfTheClientReadsNothing(t *testing.T) {
+	c := probed{cuts: new(cuts), nextLook: socket.ProbeEvery}
+	c.look(socket.Input{Shut: true, SinceData: time.Minute}, 5*time.Second)
+	if last := c.cuts.last.Load(); last == nil || last.To != 5*time.Second {
+		t.Errorf("the cut is %v", last)
+	}
+}
+
+func TestTheKernelTellsOfAClientThatReadsNothing(t *testing.T) {
+	_, accept := connect(t, "tcp")
+	c := accept()
+	if c.kernel.Input().Shut {
+		t.Error("the window of a new connection is shut")
+	}
+	fill(c)
+	for end := time.Now().Add(time.Minute); !c.kernel.Input().Shut; time.Sleep(precision) {
+		if time.Now().After(end) {
+			t.Fatal("the window is still open")
+		}
+	}
+}

@@ -69,6 +69,7 @@ type Input struct {
 
 	Unanswered int           // probes, or copies of one segment, since the other side was last heard
 	Resending  time.Duration // for so long at least, one segment has gone unacknowledged
+	Shut       bool          // data waits for the other side's window. TCP then sends no keepalive, and probes ever more rarely
 	Deficit    int32         // segments without data that have left, less all that have come. It rises with each lost probe
 }
 
