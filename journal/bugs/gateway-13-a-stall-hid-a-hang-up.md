@@ -28,7 +28,7 @@ After 400 ms out of sight, all that it had sent is late for good, read or not. A
 **No node can do without refusals here.** Until it sends a reply, it gets the same packets from a client that waits and from one that has gone, and RESP2 has no reply that says nothing. So it must refuse both or serve both.
 Taking the writes back until the next reply is acknowledged would not do: a client that has closed only its sending half acknowledges it too.
 
-**Cost.** A bulk load of plain writes that gets no reply for 400 ms has up to 16 MiB refused, as in a failover of that length. With TLS, so has any pipeline for which the reader waits that long without a reply. [Load alone can cause that](sight-1-plain-load-hides-a-client.md).
+**Cost.** A bulk load of plain writes that gets no reply for 400 ms has up to 16 MiB refused, as in a failover of that length. With TLS, so had any pipeline for which the reader waited that long without a reply. [Load alone can cause that](sight-1-plain-load-hides-a-client.md).
 
 **Mended later,** as [doubt-1](doubt-1-unread-replies-hide-a-half-close.md). A client that has filled its own buffer with unread replies, and closes only its sending half or TLS behind a full window, looks like one that is still writing its pipeline.
 

@@ -128,12 +128,15 @@ func (c *Conn) Read(b []byte) (int, error) {
 	if err == socket.ErrNoInput {
 		return 0, err
 	}
-	c.reading.Store(false)
+	wasAtEnd := c.reading.Swap(false)
 	switch {
 	case n > 0:
 		c.noteInput(n, n == len(b))
 	case errors.Is(err, os.ErrDeadlineExceeded):
 		c.left = Now()
+		if wasAtEnd && c.Encrypted && c.kernel.Unread() == 0 && c.kernel.Peer() == socket.Open {
+			c.presence.note(c.left) // TLS has asked for more, so it has met no alert
+		}
 		c.recount()
 		c.Look()
 	case err != nil:

@@ -137,7 +137,7 @@ func (c *conn) await(done func() bool) {
 	defer func() { c.readerWaits, c.inputWaits = false, false }()
 	recheck := time.NewTicker(recheckEvery)
 	defer recheck.Stop()
-	long := false
+	long, lasting := false, false
 	wait := func() {
 		select {
 		case <-c.wakeReader:
@@ -151,6 +151,7 @@ func (c *conn) await(done func() bool) {
 			c.inputWaits = true // for all that we can know
 			continue
 		}
+		needsInput = needsInput || lasting && c.watchesByReading()
 		if needsInput {
 			c.account.lookahead = lookaheadCost
 		}
@@ -167,7 +168,7 @@ func (c *conn) await(done func() bool) {
 		c.account.lookahead = int64(c.lookahead.size())
 		c.inputWaits = c.lookahead.full()
 		if long {
-			long = false
+			long, lasting = false, true
 			c.arrivals.Look()
 			c.noteHangUp()
 		}

@@ -56,8 +56,16 @@ func (c *conn) noteHangUp() {
 		c.noteEnd()
 	} else if !isClosed(c.inputOver) && socket.Inspect(c.rawSock).Unread() >= hidesHangUp {
 		// Only a reply can show if the client is still there, and a block sends none.
+		c.endBlocks()
+		c.mayHaveLeft = true
+	}
+}
+
+// endBlocks ends the blocks that have begun.
+func (c *conn) endBlocks() {
+	if !isClosed(c.inputOver) {
 		close(c.unblock)
-		c.unblock, c.mayHaveLeft = make(chan struct{}), true
+		c.unblock = make(chan struct{})
 	}
 }
 

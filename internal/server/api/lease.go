@@ -21,6 +21,13 @@ func (c *conn) newLease() lease.Lease {
 	return c.arrivals.Lease()
 }
 
+// watchesByReading reports whether a reader that waits should read ahead, since nothing else shows the end of TLS.
+// What it takes gets an earlier date. That would shorten a proxy's timeouts, unless the input is never executed.
+func (c *conn) watchesByReading() bool {
+	return c.arrivals.Encrypted && c.wrotePlainly && (!c.arrivals.Timed || c.quit) &&
+		!c.lookahead.full() && c.account.fits(lookaheadCost-c.lookahead.size(), forSpeed)
+}
+
 // leftDuringWait reports whether the client has hung up while the reader waited. It is asked just before a plain write begins.
 func (c *conn) leftDuringWait() bool {
 	if c.mayHaveLeft {

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/lease"
 	"github.com/tallyhoe/verdict/internal/network/arrival"
 )
@@ -16,9 +15,8 @@ func TestAWriteWaitsInAQueueWhileItsClientIsConnected(t *testing.T) {
 }
 
 func TestAWriteBeforeQuitWaitsInAQueueWhileItsClientIsConnected(t *testing.T) {
-	marked := mark.OpenBug(t, "sight-1", "has ended")
 	if !outlastsAQueue(t, "QUIT", "OK") {
-		marked.Error("the lease of a connected client has ended")
+		t.Error("the lease of a connected client has ended")
 	}
 }
 
@@ -33,7 +31,11 @@ func outlastsAQueue(t *testing.T, next, reply string) bool {
 	r.waitSubmitted(1)
 	if next == "QUIT" {
 		eventually(t, "QUIT is read", func() (read bool) {
-			r.eachConn(func(c *conn) { read = isClosed(c.inputOver) })
+			r.eachConn(func(c *conn) {
+				c.mu.Lock()
+				defer c.mu.Unlock()
+				read = c.quit
+			})
 			return read
 		})
 	}

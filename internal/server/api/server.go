@@ -89,6 +89,7 @@ type Server struct {
 	tails     tails
 
 	awaitHandshake atomic.Int64 // guests that wait for their turn
+	readersInLine  atomic.Int64 // see turns.go
 
 	commandsRun spreadCounter // commands
 	recent      recentFigures

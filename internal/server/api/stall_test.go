@@ -30,16 +30,21 @@ func (c *trickle) Write(b []byte) (n int, err error) {
 	return n + rest, err
 }
 
-// TLS yields nothing of a record until all of it has come, and this one takes longer than a stall.
-func TestASlowSenderWithTLSIsNotClosedAtTheHardLimit(t *testing.T) {
-	t.Parallel()
+func withTLS(t *testing.T) func(*Server) {
 	public, private, err := ed25519.GenerateKey(nil)
 	must(t, err)
 	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
 	cert, err := x509.CreateCertificate(nil, template, template, public, private)
 	must(t, err)
-	r := start(t, func(s *Server) {
+	return func(s *Server) {
 		s.cfg.TLS = &tls.Config{Certificates: []tls.Certificate{{Certificate: [][]byte{cert}, PrivateKey: private}}}
+	}
+}
+
+// TLS yields nothing of a record until all of it has come, and this one takes longer than a stall.
+func TestASlowSenderWithTLSIsNotClosedAtTheHardLimit(t *testing.T) {
+	t.Parallel()
+	r := start(t, withTLS(t), func(s *Server) {
 		s.budget.total, s.budget.stallAfter, s.budget.maxWait = 3<<20, 2*time.Second, 3*time.Second
 	})
 	sender, other := r.dial(), r.dial()
@@ -48,7 +53,7 @@ func TestASlowSenderWithTLSIsNotClosedAtTheHardLimit(t *testing.T) {
 	other.Conn = tls.Client(other.Conn, &tls.Config{InsecureSkipVerify: true})
 
 	const last = 10_000
-	_, err = sender.Write(largeMSet[:len(largeMSet)-last])
+	_, err := sender.Write(largeMSet[:len(largeMSet)-last])
 	must(t, err)
 	link.slow.Store(true)
 	defer link.slow.Store(false)

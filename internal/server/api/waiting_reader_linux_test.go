@@ -1,0 +1,84 @@
+package api
+
+import (
+	"crypto/tls"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/lab/mark"
+	"github.com/tallyhoe/verdict/internal/model/lease"
+	"github.com/tallyhoe/verdict/internal/network/arrival"
+)
+
+// A waitingReader is a connection whose reader has stopped at the command next, behind a plain write.
+type waitingReader struct {
+	next       string
+	tls, proxy bool
+}
+
+var waitingReaders = []waitingReader{
+	{next: "QUIT"}, {next: "QUIT", tls: true}, {next: "QUIT", tls: true, proxy: true}, {next: "SCAN 0", tls: true},
+}
+
+// keepsLease has the client do something early in a long wait, and reports whether the write's lease outlasts that wait.
+func (w waitingReader) keepsLease(t *testing.T, act func(*client)) bool {
+	r := start(t, func(s *Server) {
+		if s.cfg.Proxy = w.proxy; w.tls {
+			withTLS(t)(s)
+		}
+	})
+	r.stall("a", true)
+	defer r.stall("a", false)
+	c := r.dial()
+	if w.tls {
+		c.Conn = tls.Client(c.Conn, &tls.Config{InsecureSkipVerify: true})
+	}
+	defer c.Close()
+	c.send("INCR a", w.next)
+	r.waitSubmitted(1)
+	time.Sleep(lease.Bound / 2)
+	act(c)
+	time.Sleep(2 * lease.Bound)
+	now := arrival.Now()
+	return r.waitingLease().Deadline(now, lease.Contact{Confirmed: now, Lapsed: lease.Past}) > now
+}
+
+func TestAReaderThatWaitsStillSeesItsClient(t *testing.T) {
+	for _, w := range waitingReaders {
+		t.Run(fmt.Sprintf("%+v", w), func(t *testing.T) {
+			t.Parallel()
+			for range 5 { // a stall of this process rightly ends a lease
+				if w.keepsLease(t, func(c *client) { c.send(times(300, "INCR a")...) }) {
+					return
+				}
+			}
+			t.Error("the lease of a connected client has ended")
+		})
+	}
+}
+
+// With TLS, the client sends its alert and keeps TCP open.
+func TestAReaderThatWaitsSeesItsClientLeave(t *testing.T) {
+	for _, w := range waitingReaders {
+		t.Run(fmt.Sprintf("%+v", w), func(t *testing.T) {
+			t.Parallel()
+			if w.keepsLease(t, func(c *client) {
+				c.send(times(300, "INCR a")...)
+				must(t, c.Conn.(interface{ CloseWrite() error }).CloseWrite())
+			}) {
+				t.Error("the lease of a client that has left is still renewed")
+			}
+		})
+	}
+}
+
+func TestAWriteWaitsInAQueueThoughItsClientHasFilledTheWindow(t *testing.T) {
+	t.Parallel()
+	bug := mark.OpenBugAtTimes(t, "sight-1", "has ended")
+	load := times(2000, "SET a "+strings.Repeat("v", 1000))
+	if !(waitingReader{next: "SCAN 0"}).keepsLease(t, func(c *client) { c.flood(load...) }) {
+		bug.Error("the lease of a connected client has ended")
+	}
+}
