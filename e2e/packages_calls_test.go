@@ -85,13 +85,35 @@ func TestOptionsOfIoredisDoNotChangeAVerdict(t *testing.T) {
 	t.Parallel()
 	argv := inNode(t, tempFile(t, "options.mjs", `
 import { Verdict } from "verdict-client";
-const v = new Verdict(process.argv[2], { timeoutMs: 60_000, redis: { stringNumbers: true, keyPrefix: "app:" } });
-for (const token of ["ann", "bob"]) console.log((await v.hold(["{s}1", "{s}2"], token, 600_000)).won);
-console.log(...(await v.get("{s}1", "other", "{s}2")));
-v.close();
+const redis = { stringNumbers: true, keyPrefix: "app:" }, [url, timeoutMs] = [process.argv[2], 60_000];
+const clients = { s: new Verdict(url, { timeoutMs, redis }), u: new Verdict(url + "?" + new URLSearchParams(redis), { timeoutMs }) };
+for (const [tag, v] of Object.entries(clients)) {
+  const seats = ["{" + tag + "}1", "{" + tag + "}2"];
+  for (const token of ["ann", "bob"]) console.log((await v.hold(seats, token, 600_000)).won);
+  console.log(...(await v.get(seats[0], "other", seats[1])));
+  v.close();
+}
 `))
 	proxy := startSidecar(t, startCluster(t, local.Config{Nodes: 1, Groups: 1}))
-	same(t, output(t, "", argv[0], argv[1], proxy.url()), "true\nfalse\nann null ann\n")
+	same(t, output(t, "", argv[0], argv[1], proxy.url()), strings.Repeat("true\nfalse\nann null ann\n", 2))
+}
+
+func TestPythonSendsAKeyAsTheBytesThatItRead(t *testing.T) {
+	t.Parallel()
+	argv := inPython(t, tempFile(t, "bytes.py", `
+import sys, redis, verdict
+class Hiredis(redis.Connection):
+    """Newer releases of redis-py leave the packing to hiredis if they can, which knows only strict UTF-8."""
+    def pack_command(self, *words):
+        return super().pack_command(*(w.encode() if isinstance(w, str) else w for w in words))
+url = sys.argv[1]
+verdict.Verdict(url, timeout=60).write("MSET", b"{s}\xff", "ann", "{s}\u00f3", "bob")
+for query, options in ("", dict(connection_class=Hiredis)), ("", dict(connection_class=Hiredis, encoding="latin-1")), ("?encoding_errors=replace", {}):
+    v = verdict.Verdict(url + query, timeout=60, **options)
+    print(*sorted(map(str, v.get(*(change.key for change in v.listing("{s}").changes)))))
+`))
+	proxy := startSidecar(t, startCluster(t, local.Config{Nodes: 1, Groups: 1}))
+	same(t, output(t, "", argv[0], append(argv[1:], proxy.url())...), strings.Repeat("ann bob\n", 3))
 }
 
 // fakeProxy has three groups. It answers each connection's commands in order, with what reply returns.

@@ -34,10 +34,12 @@ export class Connections {
   /** @param {string} url @param {number} timeoutMs @param {object} options */
   constructor(url, timeoutMs, options) {
     this.#timeoutMs = timeoutMs;
-    this.#connect = () => new Redis(url, {
-      ...options, commandTimeout: timeoutMs, maxRetriesPerRequest: 0, retryStrategy: null, enableReadyCheck: false,
+    const forced = {
+      commandTimeout: timeoutMs, maxRetriesPerRequest: 0, retryStrategy: null, enableReadyCheck: false,
       stringNumbers: false, keyPrefix: "", // "0" would win, and only reads would get the prefix
-    }).on("error", () => {}); // the command gets the error too
+    };
+    // The URL can have options too, and ioredis takes each from the first argument that has it.
+    this.#connect = () => new Redis(/** @type {any} */ (forced), url, options).on("error", () => {}); // the command gets the error too
   }
 
   close() {

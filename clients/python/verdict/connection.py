@@ -37,9 +37,9 @@ class Connections:
 
     def __init__(self, url: str, timeout: float, options: dict[str, Any]) -> None:
         self._timeout = timeout
-        options = dict(options, socket_timeout=timeout, retry=Retry(NoBackoff(), 0), encoding_errors="surrogateescape", parser_class=_Parser)
         # As in from_url, the URL overrides the options, except for the class of the connections.
-        options |= {k: v for k, v in parse_url(url).items() if k != "connection_class" or k not in options}
+        options = options | {k: v for k, v in parse_url(url).items() if k != "connection_class" or k not in options}
+        options.update(socket_timeout=timeout, retry=Retry(NoBackoff(), 0), encoding_errors="surrogateescape", parser_class=_Parser)
         options["protocol"] = 2  # all that _Parser reads
         if int(redis.__version__.split(".")[0]) < 5:
             del options["protocol"]  # it knows no other
@@ -72,7 +72,7 @@ class Connections:
             if command[0] == "CANCEL":  # the result alone may not tell who won
                 connection.send_command("CLIENT", "SETINFO", "WON", "yes")
                 connection.read_response()
-            connection.send_command(*command)
+            connection.send_command(*map(connection.encoder.encode, command))  # hiredis would ignore how replies were decoded
             reply = connection.read_response()
         except redis.ResponseError as e:
             reply = e
