@@ -209,6 +209,36 @@ func TestAfterARollingUpgradeTheEarlierReleaseGetsInByNoWay(t *testing.T) {
 	ty.advance()
 }
 
+func TestAfterARollingUpgradeTheEarlierReleaseSaysWhyItRefusesANewLog(t *testing.T) {
+	if *upgradeFrom == "" {
+		t.Skip("it needs -upgrade-from")
+	}
+	bug := mark.OpenBugAtTimes(t, "roll-1", "the earlier release panicked")
+	o := operate(t, local.Config{Nodes: 1, Groups: 1, NodeBinary: earlierRelease(t)})
+	n := o.Node("n1")
+	must(t, n.Stop(bounded(t)))
+	o.startWith(binary(t), n)
+	o.run("upgrade", "finalize")
+	eventually(t, "the node shows the level", func() bool { return metric(t, n, "cluster_level") == float64(cluster.NewestLevel) })
+	c := dial(t, n.Addr)
+	c.served("SET", "seat", "ann")
+	same(t, c.served("SET", "seat", "bob", "NX", "GET"), any("ann"))
+	for i := range 3 { // so that the log says that it has committed
+		c.served("SET", "count", i)
+	}
+	must(t, n.Stop(bounded(t)))
+
+	n.Binary, n.Log = earlierRelease(t), filepath.Join(t.TempDir(), "earlier.txt") // a panic in a node's own log fails any test
+	must(t, n.Start())
+	eventually(t, "it ends", func() bool { return n.State() == local.Down })
+	if said := n.Tail(1); !strings.Contains(said, tooOld) && !strings.Contains(said, tooOldForSnapshots) {
+		if strings.Contains(textOf(t, n.Log), "panic: ") {
+			said = "the earlier release panicked"
+		}
+		bug.Errorf("it gave no reason: %s", said)
+	}
+}
+
 func TestBackupsCrossARollingUpgradeBothWays(t *testing.T) {
 	earlier := earlierRelease(t)
 	t.Parallel()

@@ -387,6 +387,8 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [fences-5. A restart overwrites a replica that had stopped](fences-5-a-restart-overwrote-a-stopped-replica.md)
 - [fences-6. A lossy recovery left a group on one voter](fences-6-a-recovery-left-one-voter.md)
 - [fetch-1. A replica's own snapshot takes the room of the one that it fetches](fetch-1-two-drafts-shared-one-room.md)
+- [front-1. With hiredis, Python sent back other bytes than it had read](front-1-hiredis-garbled-keys.md)
+- [front-2. Options in a URL overrode those that the packages force](front-2-the-url-overrode-forced-options.md)
 - [gateway-1. `List` of a `Tag` left out keys whose tag is not at their start](gateway-1-a-tags-listing-left-out-keys.md)
 - [gateway-2. A planned stop cut a pipeline, and go-redis ran it twice](gateway-2-a-stop-within-a-pipeline.md)
 - [gateway-3. A script's own error passed for a node's verdict](gateway-3-a-scripts-error-passed-for-a-verdict.md)
@@ -507,6 +509,7 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [reports-3. Readers that had hung up kept their memory](reports-3-readers-that-had-gone.md)
 - [reports-4. With no room for outcomes, a lock library could not release its lock](reports-4-a-lock-could-not-be-released.md)
 - [reports-6. `math.random` repeated across calls](reports-6-random-numbers-repeated.md)
+- [roll-1. After `finalize`, d0d74786 can panic on a folder instead of giving its reason](roll-1-the-previous-release-panics-on-a-newer-log.md) **open**
 - [room-1. A write that deleted a key and set it again passed for a release](room-1-a-release-that-freed-nothing.md)
 - [room-2. In a shortage, a gateway with a slow clock could release nothing](room-2-a-slow-clock-could-release-nothing.md) **open**
 - [room-5. A plain release by script was refused while brief outcomes were at their hard limit](room-5-a-plain-release-by-script.md)
