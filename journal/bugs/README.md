@@ -317,7 +317,7 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [bounds-4. A snapshot with a damaged inode cannot be replaced](bounds-4-a-damaged-inode-keeps-its-name.md)
 - [bounds-5. A secret from a pipe was read twice](bounds-5-a-piped-secret-was-read-twice.md)
 - [bounds-6. A slow transfer of one group pinned its node's whole log](bounds-6-a-slow-transfer-pinned-the-log.md)
-- [bounds-7. Refusals under IDs of many dates killed a node](bounds-7-refusals-of-many-dates.md)
+- [bounds-7. Refusals under IDs of many dates killed a node](bounds-7-refusals-of-many-dates.md) **open**
 - [carts-1. The repair of carts refunded a cart twice, and oversold a pool](carts-1-the-repair-refunded-twice.md)
 - [carts-2. The repair brought back a refunded sale, and voided the next buyer's cart](carts-2-the-repair-revived-a-refunded-sale.md)
 - [carts-3. The repair voided a paid cart for a void cart's lock](carts-3-a-dead-lock-voided-a-paid-cart.md)

@@ -22,3 +22,5 @@ That number rises only in an entry that is stamped with the hard limit. Forecast
 **Cost.** After that many seconds with refusals, and once the hard limit is reached, an unused ID that is over five minutes old can get a needless `no-room`. The default retention has too few dates for that. Up to 24 KB a group stay uncounted. Snapshots of level 10 have one more item.
 
 **Test.** TestRefusalsOfAWholeDayTakeBoundedRoom fails without the second fix. It replaces a marked test that demanded ranges, and that a fix without a bound would have passed.
+
+**Expected to fail:** TestAnOldUnusedIDIsServedAfterALongShortage, which shows that cost with 768 closed dates. With 384, the ID is served.

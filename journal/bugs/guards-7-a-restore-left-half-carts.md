@@ -83,4 +83,6 @@ TestARestoreEndsTheLocksOfTornCarts and TestALossyRecoveryEndsTheLocksOfTornCart
 TestARepairMakesHalfSoldCartsWhole, which was expected to fail, is gone: it demanded the repair that carts-1 showed to be unsafe.
 
 **A model refuted a part of the argument.** The lost writes cannot be mended. But a partly lost refund could be finished, if a refund were a step of the cart that changed its mark. In a small model, all 60 such carts then ended absent.
-That is a new call in every client, and does not help a bare `REFUND`. It was not built, so that case is open. No marked test shows it.
+That is a new call in every client, and does not help a bare `REFUND`. It was not built, so that case is open.
+
+**Expected to fail:** TestARepairNamesOrFinishesARefundThatIsPartlyLost. It leaves out the seats' shares of a refund, which gives the keys that their loss would. A whole refund passes.

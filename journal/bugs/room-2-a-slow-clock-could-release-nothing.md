@@ -12,6 +12,8 @@ A group keeps 2 MiB of filters, which is a million refusals. Beyond that, or whi
 The same model found that with brief outcomes at their hard limit too, 86% of releases got `no-room`, whatever their clock (**room-4**). The present second was closed at its first refusal.
 It now gets 4,096 rows, and then a filter of their size, which it keeps for 3 s. TestReleasesPassWhileNotEvenRefusalsHaveRoom shows that.
 
-**What is left.** Beside 89,000 refusals a second in one group, 1 release in 100 still needed a second ID. Old unused IDs can be refused too: see [bounds-7](bounds-7-refusals-of-many-dates.md). No marked test shows either.
+**What is left.** Beside 89,000 refusals a second in one group, 1 release in 100 still needed a second ID. Old unused IDs can be refused too: see [bounds-7](bounds-7-refusals-of-many-dates.md).
+
+**Expected to fail:** TestEveryReleasePassesBesideAFloodOfRefusals. There, 12 releases of 1,000 are refused beside 89,000 refusals, and none beside 100.
 
 **Test.** TestRefusalsGiveBackTheirRoomAndLetNewReleasesPass now has a slow clock, and fails without the fix.

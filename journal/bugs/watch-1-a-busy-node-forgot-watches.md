@@ -10,6 +10,8 @@
 
 **Tried first.** Sparing all watches for a minute. A model that tested it drove nodes of 384 MiB to the hard limit in 6 s, with 7,000 `WATCH`es of ten keys a second, and other clients' plain writes got `OOM`.
 
-**Cost.** 16 MiB with 1,024 groups. Where a group has more watches than that, the older ones still lapse on such a node, as the protocol now says. That is open, and no marked test shows it.
+**Cost.** 16 MiB with 1,024 groups. Where a group has more watches than that, the older ones still lapse on such a node, as the protocol now says. That is open.
+
+**Expected to fail:** TestAWatchOfAnAbsentKeyOutlastsTheMarkAmongManyOthers. The same watch holds on a node with room.
 
 **Test.** TestAWatchOfAnAbsentKeyOutlastsTheMark fails without the fix, and with the first attempt.

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/tallyhoe/verdict/internal/core/kv"
+	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
@@ -84,5 +85,26 @@ func TestAWatchOfAnAbsentKeyOutlastsTheMark(t *testing.T) {
 		if s.do(watched); s.KV.Get([]byte("seat")).Present() != c.holds {
 			t.Errorf("%+v: the watch did otherwise", c)
 		}
+	}
+}
+
+// A buyer thinks for two seconds, while a thousand others watch seats of the same group.
+func TestAWatchOfAnAbsentKeyOutlastsTheMarkAmongManyOthers(t *testing.T) {
+	holds := func(markAt int64, short room.Shortage) bool {
+		s := newSolo(cluster.NewestLevel)
+		watched := command.NewMulti(nil, s.watchAbsent("seat"), repeated("set seat ann", 1))
+		for i := range 1000 {
+			s.watchAbsent(fmt.Sprint(i))
+		}
+		s.stamp.Time, s.stamp.Mark, s.stamp.Short = epoch+2000, markAt, short
+		s.do(watched)
+		return s.KV.Get([]byte("seat")).Present()
+	}
+	open := mark.OpenBug(t, "watch-1", "though nothing changed")
+	if !holds(0, 0) {
+		t.Fatal("the watch failed on a node with room")
+	}
+	if !holds(epoch+1000, room.OldBrief) {
+		open.Error("the watch failed, though nothing changed")
 	}
 }
