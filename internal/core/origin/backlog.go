@@ -55,7 +55,7 @@ func (ws *writes) cancelAgeing() {
 // cancelBefore begins to cancel the writes that came before t.
 func (ws *writes) cancelBefore(t time.Duration) {
 	ws.cancelling, ws.cutoff = true, t
-	ws.room.removeIf(ws.inBacklog, func(req *request.Request) { ws.enqueue(req, req.Came) })
+	ws.endWaitOf(ws.inBacklog)
 }
 
 // stretchLastRound doubles the credit if that lets all the rest go. Their cancellations would take the same round.

@@ -52,6 +52,22 @@ func (q *roomQueue) removeIf(leaves func(*request.Request) bool, then func(*requ
 	})
 }
 
+// endWaitOf moves the chosen writes to the queue of proposals, with or without room. All earlier ones of their sources go too, to keep the order.
+func (ws *writes) endWaitOf(chosen func(*request.Request) bool) {
+	last := map[int64]*request.Request{}
+	for _, req := range ws.room.waiting {
+		if chosen(req) {
+			last[req.Source] = req
+		}
+	}
+	ws.room.removeIf(func(req *request.Request) bool { return last[req.Source] != nil }, func(req *request.Request) {
+		if last[req.Source] == req {
+			delete(last, req.Source)
+		}
+		ws.enqueue(req, req.Came)
+	})
+}
+
 func (q *roomQueue) forget(req *request.Request) {
 	q.sources[req.Source]--
 	if q.sources[req.Source] == 0 {

@@ -2,7 +2,9 @@ package origin
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/model/request"
@@ -40,6 +42,25 @@ func TestAWriteGoesOnOnceTheTransactionBeforeItIsRefused(t *testing.T) {
 	if refused.Outcome.Status != outcome.NotApplied || b.writes.queue[len(b.writes.queue)-1].req != behind {
 		t.Errorf("the transaction got %v, and %d writes still wait", refused.Outcome, len(b.writes.room.waiting))
 	}
+}
+
+func TestACaughtWritePassesNoEarlierWriteOfItsSource(t *testing.T) {
+	b := newBusy()
+	b.w.Now.Running += time.Millisecond // they come after the election
+	b.withRoom(1, window, false)
+	earlier, other, caught, later := b.withRoom(2, 1, false), b.withRoom(3, 1, false), b.writeFrom(2), b.writeFrom(2)
+	caught.CaughtBy = b.view.Term
+	b.writes.cancelBefore(b.view.elected)
+	if waiting := b.writes.room.waiting; !slices.Equal(waiting, []*request.Request{other, later}) {
+		t.Errorf("%d writes still wait, and not the other source's and the later one", len(waiting))
+	}
+	for !b.writes.idle() {
+		b.commitAll()
+	}
+	if i, j, k := earlier.Outcome.Position.Index, caught.Outcome.Position.Index, later.Outcome.Position.Index; i > j || j > k {
+		t.Errorf("the earlier write is in place %d, the caught one in %d, and the later one in %d", i, j, k)
+	}
+	b.expectEmpty(t)
 }
 
 func TestRandomRequestsLeaveNoRoomTaken(t *testing.T) {
