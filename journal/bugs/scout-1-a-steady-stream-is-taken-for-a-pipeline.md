@@ -8,15 +8,17 @@ At 30 MB/s with no fault, its replies stopped for half of each second, and in tw
 **Cause.** `readToLull` holds back replies to see whether the input stops, and a stream with its own pace does not. Its flood ended only once the reader had waited for half of the flood's age.
 So the time in which the reader was busy counted as proof of a fast sender, and had to be made up for by as much silence.
 
-**Fix.** The rule stays: a flood ends if its sender needs half of the time just to send it. But that time is now estimated from a sample of the sender's pace, which is the bytes that came while the reader waited for 40 ms and a sixteenth of the flood's age.
+**Fix.** A flood also ends if its sender needs three quarters of the time just to send it. That is estimated from a sample of its pace: the bytes that came while the reader waited for 40 ms and a sixteenth of the flood's age.
+
+The first version asked for only half of the time. A pipeline of 117 MB on a link of 400 Mbit/s then passed for a stream at times, and took up to 4.7 s, near go-redis's resend. It now takes 4.2 to 4.4 s, and took 4.3 s before.
 
 A simpler rule would end the flood after any such wait. It was not built: a pipeline on a link of 1 Gbit/s makes the reader wait too, and would get a new timeout each time.
 
 | Load, on four shared cores | Before | After |
 |---|---|---|
 | 30 MB/s, no fault | three gaps of about 0.5 s in each of two runs | no gap of over 0.3 s and no refusal, in three runs |
-| 2 MB/s, nodes paused for 1.5 s | 1.6 s more of silence, 6,371 refusals | 0.3 s more, 3,480 |
-| go-redis's pipelines of 10 to 500 MB, over TCP and a Unix socket | all 16 ran once, in 2.7 to 3.9 s | the same |
+| 2 MB/s, nodes paused for 1.5 s | 1.6 s more of silence, 6,371 refusals | 0.4 s more, about 3,600 |
+| go-redis's pipelines of 10 to 500 MB, over TCP and a Unix socket | all 16 ran once, in 2.7 to 3.9 s | the same, with the first version |
 
 **Cost.** A stream that keeps its reader busy still pauses for a sample or two, and a write that comes in a pause is timed from the flood's start. Over 16 MiB in flight is [scout-2](scout-2-a-stream-with-a-huge-backlog.md).
 

@@ -10,10 +10,11 @@ import (
 const Lull = maxJitter
 
 // A flood is input that comes faster than it is read. It may be one pipeline, whose library counts its timeout
-// from the first byte. It ends at a lull, or if its sender needs half of the time just to send it.
+// from the first byte. It ends at a lull, if the reader often has to wait, or if its sender needs most of the time just to send it.
 type flood struct {
 	date   time.Duration
 	bytes  int
+	waited time.Duration // by the reader, for more
 	sample pace
 }
 
@@ -25,7 +26,7 @@ type pace struct {
 
 // add counts n bytes of the given date, for which the reader has waited until now.
 func (f *flood) add(n int, date, waited, now time.Duration) {
-	if f.bytes == 0 || waited >= Lull || f.hasOwnPace(n, waited, now-f.date) {
+	if f.waited += waited; f.bytes == 0 || waited >= Lull || f.waited >= Lull+(now-f.date)/2 || f.hasOwnPace(n, waited, now-f.date) {
 		*f = flood{date: date}
 	}
 	f.bytes += n
@@ -40,7 +41,7 @@ func (f *flood) hasOwnPace(n int, waited, age time.Duration) bool {
 	}
 	f.sample = pace{}
 	toSend := s.waited.Seconds() * float64(f.bytes) / float64(s.bytes)
-	return toSend >= (Lull + age/2).Seconds()
+	return toSend >= age.Seconds()*3/4
 }
 
 // isLongFlood reports whether the input has one date, though the ledger would give it a later one.

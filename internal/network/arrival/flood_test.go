@@ -30,11 +30,13 @@ func TestAStreamWithItsOwnPaceSoonEndsItsFlood(t *testing.T) {
 	}
 }
 
-// It comes at 1 Gbit/s, and the reader waits for every byte.
+// It is served at 20 MB/s, and comes at 400 Mbit/s or 1 Gbit/s. The reader waits for every byte.
 func TestAPipelineThatComesFasterThanItWasServedStaysAFlood(t *testing.T) {
-	for _, age := range []time.Duration{400 * time.Millisecond, 2500 * time.Millisecond} {
-		if took, ended := readAhead(age, int(age.Seconds()*10e6), 125_000, time.Millisecond); ended {
-			t.Errorf("a flood of %v ended after %v", age, took)
+	for _, burst := range []int{50_000, 125_000} {
+		for _, age := range []time.Duration{400 * time.Millisecond, 2500 * time.Millisecond} {
+			if took, ended := readAhead(age, int(age.Seconds()*20e6), burst, time.Millisecond); ended {
+				t.Errorf("with %d bytes a millisecond, a flood of %v ended after %v", burst, age, took)
+			}
 		}
 	}
 }
