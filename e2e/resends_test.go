@@ -56,3 +56,28 @@ func TestWithTheGuidesSettingsNoLibraryResendsAWrite(t *testing.T) {
 		})
 	}
 }
+
+func TestTheGuidesWatchForRedisPyTellsALostExecFromAConflict(t *testing.T) {
+	t.Parallel()
+	recipe := joinMatches("(?s)```python\n(with r.pipeline.*?)```", textOf(t, "../docs/gateways.md"))
+	for want, reply := range map[string]string{"held": "*1\r\n+OK\r\n", "start again": "*-1\r\n", "pending": ""} {
+		var execs atomic.Int64
+		url := fakeProxy(t, func(words []any) string {
+			switch words[0] {
+			case "GET":
+				return "$-1\r\n"
+			case "SET":
+				return "+QUEUED\r\n"
+			case "EXEC":
+				if execs.Add(1); reply == "" {
+					runtime.Goexit() // which closes the connection
+				}
+				return reply
+			}
+			return "+OK\r\n"
+		})
+		same(t, output(t, "", needRedisPy(t), "-c", "import redis\nfrom redis.backoff import NoBackoff\nfrom redis.retry import Retry\n"+
+			"r = redis.Redis.from_url('"+url+"', "+settingsBehindTheProxy(t, "redis-py")+")\n"+recipe), want+"\n")
+		same(t, execs.Load(), 1)
+	}
+}

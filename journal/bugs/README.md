@@ -389,6 +389,7 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [fetch-1. A replica's own snapshot takes the room of the one that it fetches](fetch-1-two-drafts-shared-one-room.md)
 - [front-1. With hiredis, Python sent back other bytes than it had read](front-1-hiredis-garbled-keys.md)
 - [front-2. Options in a URL overrode those that the packages force](front-2-the-url-overrode-forced-options.md)
+- [front-3. With the guide's settings, redis-py's transactions still repeated a write](front-3-redis-pys-watch-hid-a-commit.md)
 - [gateway-1. `List` of a `Tag` left out keys whose tag is not at their start](gateway-1-a-tags-listing-left-out-keys.md)
 - [gateway-2. A planned stop cut a pipeline, and go-redis ran it twice](gateway-2-a-stop-within-a-pipeline.md)
 - [gateway-3. A script's own error passed for a node's verdict](gateway-3-a-scripts-error-passed-for-a-verdict.md)
