@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/tallyhoe/verdict/internal/lab/local"
+	"github.com/tallyhoe/verdict/internal/lab/mark"
 )
 
 // A tornCart has a seat, units and a further seat, in three tags.
@@ -443,4 +444,28 @@ func TestARepairThatFailsLeavesTheCartToTheGateways(t *testing.T) {
 	})
 	o.refuses("cart ann", "repair-carts")
 	same(t, c.served("EXISTS", "{carts:3}:open:ann"), 1)
+}
+
+// A gateway of d0d74786 leaves no notes.
+func TestALockedCartWithoutNotesIsSoldAtTheMemoryLimit(t *testing.T) {
+	open := mark.OpenBugAtTimes(t, "roll-2", "ends with OOM")
+	t.Parallel()
+	c := dial(t, startCluster(t, local.Config{Nodes: 1, Groups: 1, ServeFlags: []string{"--memory-limit", "1MiB"}}).Addrs()[0])
+	cart := writeTornCarts(c, func(c tornCart) bool { return c.kept == [4]int{1, 2, 2, 2} })[0]
+	tags, _ := cart.parts()
+	for _, tag := range tags {
+		c.commit(newID(), "DEL", "verdict/cart:"+cart.name+":"+tag)
+	}
+	eventually(t, "the memory is full", func() bool {
+		c.do("SET", newID(), strings.Repeat("x", 64<<10))
+		return isError(c.do("SET", newID(), "x"), "OOM")
+	})
+	var result any
+	eventually(t, "no step is late", func() bool {
+		result = endCarts(c, [][]any{{"{carts:3}", "resume", cart.name}})[cart.name]
+		return !isLate(result)
+	})
+	if result != "sold" {
+		open.Errorf("the cart ends with %v", result)
+	}
 }
