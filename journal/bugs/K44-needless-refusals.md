@@ -1,6 +1,6 @@
 # K44. Clients refuse calls that their group has room for
 
-**Expected to fail:** TestNothingIsRefusedBelowCapacityOnANetworkThatHasBecomeSlow.
+**Expected to fail:** TestNothingIsRefusedBelowCapacityOnANetworkThatHasBecomeSlow, TestHundredsOfClientsRefuseNothingAfterAStallBelowCapacity, TestOneRefusalAfterAnOutageDoesNotRefuseTheBacklog, TestAFailoverCommitsAllHoldsOfAHotGroupOnASlowNetwork.
 
 **Found by** a model that listed the failures which the journal and the documents already showed.
 
@@ -10,4 +10,7 @@
 
 **Not mended.** Those entries say what was tried: more room for a new leader made verdicts late.
 
-**The test** shows only the first case, with the client's logic and modelled nodes at half their capacity. **No test shows the other four.**
+**The tests** show the first four cases, with the client's logic and modelled nodes. Each also runs without its trigger, and must then refuse nothing.
+The model is milder than real nodes, so it need not have the same causes. Its 200 clients refuse 89 calls, and only after a stall of 400 ms, where four clients refuse none. Beside 21,120 holds it refuses 96 calls, at a round trip of 90 ms.
+
+**No test shows the fifth,** since the model has no cost for a connection.
