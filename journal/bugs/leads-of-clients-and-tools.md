@@ -9,6 +9,7 @@ Seven models tested these parts of d0d74786, and each ended with suspicions that
 | | `stringNumbers` makes a lost hold win | Mended: [packages-4](packages-4-an-option-made-every-hold-win.md) |
 | | `OOM` ends `follow` and `finish_carts` | Mended: [gateway-8](gateway-8-redis-py-raised-from-inside-a-verdict.md) |
 | | `List` overflows a time to live | Mended: [gateway-1](gateway-1-a-tags-listing-left-out-keys.md) |
+| | `Poll` and `Start` were not run under faults | Nothing found. Three polled clients made 690,000 writes to five nodes, through 25 kills, freezes and stops. One used `Once`, and one let its polls lapse. Each callback ran once, within 120 ms, and none said `unknown`. Every verdict matched its key, and a planted second write was noticed. Cuts and TLS were not run. |
 | | Fallback nodes are chosen only once | Mended: [gateway-6](gateway-6-every-forwarded-port-led-to-one-node.md) |
 | seller | Another language cannot resume Python's `confirm` | Mended: [gateway-11](gateway-11-an-id-could-not-change-language.md) |
 | | `Refused` ends the guide's loop | [Mended](clients-leads.md) |
@@ -27,7 +28,7 @@ Seven models tested these parts of d0d74786, and each ended with suspicions that
 | | A spare without room is chosen | [Mended](defaults-what-was-unsafe.md#leads) |
 | | A backup chooses a failed disk | [Mended](defaults-what-was-unsafe.md#leads) |
 | guards | `ENCODED` admits more states that cannot be loaded | FuzzEncodedWrites looks for them; see [guards-8](guards-8-one-command-made-snapshots-unloadable.md) |
-| | Such a state stops a transfer or a move | The loader now takes it: [guards-8](guards-8-one-command-made-snapshots-unloadable.md). No transfer of one was run. |
+| | Such a state stops a transfer or a move | True, and mended with [guards-8](guards-8-one-command-made-snapshots-unloadable.md). On d0d74786 an emptied node could not load the snapshot, and a drain had not ended after 60 s. With the nodes upgraded, both worked, before and after `finalize` (one run each). After a restart, the two receivers alone served all keys and the same outcome. |
 | | A spliced backup passes | Mended: [backup-1](backup-1-a-spliced-backup-passes.md) |
 | | The largest `TXN` is refused | Mended: [data-6](data-6-three-valid-commands-were-refused.md) |
 | | A pattern takes 0.4 s | [Ruled out](defaults-what-was-unsafe.md#leads) |
