@@ -13,7 +13,11 @@
 We had feared that this would refuse clients that write a whole pipeline before they read. But their input ends the silence.
 On real nodes and proxies, clients left a reply unread for 0.3 to 7 s, and were then cut off for 2 or 8 s. Their `DEL`s undid 26 sales of 30 before the fix, and none after.
 
+**That missed the second and the fourth case together,** as a model that tested it found. With only the way to the client cut, its repeats of a command ended each silence, and no reply was on its way to stay unacknowledged.
+So behind a shut window, a repeat now counts as a cut, if the client is heard half a second or more after its last new bytes. The finder's `DEL`s undid 18 sales of 24 before that, and none after. TestRepeatsShowAOneWayCutOfAClientThatReadsNothing fails without it.
+
 **Its cost.** With no cut, a client that had left the reply unread for 7 s had its next write refused, in four tries of four. The write after that was served. After 4 s or less, none of 16 was refused. By reading, its writes that still wait at the node are refused too.
+A client that reads slowly is as silent, since its machine reopens the window in large steps. That tester's clients read 1 KB every 20 to 100 ms, and 4 of 20 had a write refused.
 `TCP_RTO_MAX_MS` would keep the probes coming, and so spare that client. But it needs Linux 6.15, and also ends a connection after about 15 s of silence. It was not tried.
 
 **Tests.** TestACutDuringAPauseIsFoundByItsLostProbes, TestTheFirstWriteAfterACutInTheHandshakeIsLate and TestAClientThatSendsAndAcknowledgesNothingIsCutOff. They give the rules the kernel's figures; the finder's script checked those on real links.

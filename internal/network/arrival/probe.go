@@ -108,15 +108,23 @@ type probed struct {
 	repeated int           // probes, since answerGap after that
 
 	// As of the last look.
-	heard   time.Duration
-	deficit int32
+	heard    time.Duration
+	deficit  int32
+	segments uint32
+	bytes    uint64
+}
+
+// repeats reports whether the client has only sent old bytes again since the last look, and was heard long after they first came.
+func (c *probed) repeats(in socket.Input) bool {
+	return in.Segments != c.segments && in.Bytes == c.bytes && in.SinceData-in.SinceAck >= answerGap
 }
 
 func (p *prober) add(c *Conn, in socket.Input) {
 	c.kernel.ProbeOften()
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.added = append(p.added, probed{kernel: c.kernel, cuts: c.cuts, nextLook: Now() + socket.ProbeEvery, heard: c.lastRead, deficit: in.Deficit})
+	p.added = append(p.added, probed{kernel: c.kernel, cuts: c.cuts, nextLook: Now() + socket.ProbeEvery, heard: c.lastRead, deficit: in.Deficit,
+		segments: in.Segments, bytes: in.Bytes})
 }
 
 func (p *prober) run(ctx context.Context) {
@@ -150,7 +158,11 @@ func (c *probed) look(in socket.Input, now time.Duration) (again bool) {
 		c.cuts.begin(c.heard, now)
 		c.cuts.noteHeard(now)
 	}
-	c.heard, c.deficit = heard, in.Deficit
+	if in.Shut && c.repeats(in) { // it hears nothing, and there is no reply on its way to show that
+		c.cuts.begin(now-in.SinceData, now)
+		c.cuts.noteHeard(now)
+	}
+	c.heard, c.deficit, c.segments, c.bytes = heard, in.Deficit, in.Segments, in.Bytes
 	c.cuts.noteHeard(heard)
 	if heard > c.doubted-answerGap {
 		c.doubted = 0

@@ -145,3 +145,28 @@ func TestTheKernelTellsOfAClientThatReadsNothing(t *testing.T) {
 		}
 	}
 }
+
+// The client's machine sends a command, and repeats it as TCP does, until an acknowledgement gets through.
+func TestRepeatsShowAOneWayCutOfAClientThatReadsNothing(t *testing.T) {
+	const ms = time.Millisecond
+	for sent := time.Second; sent < 2*time.Second; sent += lease.Beat {
+		for lost, isCut := range map[int]bool{0: false, 1: false, 3: true} {
+			c, copies := probed{cuts: new(cuts)}, []time.Duration{0, 200 * ms, 600 * ms, 1400 * ms}[:1+lost]
+			for now := lease.Beat; now < sent+1800*ms; now += lease.Beat {
+				in := socket.Input{Shut: true, SinceAck: now % time.Second, SinceData: now}
+				for _, after := range copies {
+					if since := now - sent - after; since >= 0 {
+						in.Segments, in.Bytes, in.SinceData, in.SinceAck = in.Segments+1, 6, now-sent, since
+					}
+				}
+				if c.nextLook <= now {
+					c.look(in, now)
+				}
+			}
+			last := c.cuts.last.Load()
+			if found := last != nil && last.MayDelay(sent, sent+3*time.Second); found != isCut {
+				t.Errorf("%d acknowledgements were lost from %v, and the cut is %v", lost, sent, last)
+			}
+		}
+	}
+}

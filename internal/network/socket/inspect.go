@@ -60,7 +60,8 @@ func (q *query[T]) newCall() *queryCall[T] {
 // Input is what TCP knows of a connection's recent past.
 type Input struct {
 	Segments  uint32        // of data, that have arrived
-	SinceData time.Duration // since the latest of them
+	Bytes     uint64        // that have arrived in order. A repeat adds none
+	SinceData time.Duration // since the latest that was no repeat
 	SinceSent time.Duration // since this side last sent data, or else since the handshake
 	SinceAck  time.Duration
 	LeastTrip time.Duration
