@@ -11,5 +11,6 @@
 **Cost.** This widens [sight-1](sight-1-plain-load-hides-a-client.md) to a live client that writes a long pipeline before it reads. Behind a queue of 2.5 s it was refused in three runs of three.
 With no queue, we sent such pipelines of 100,000 to 500,000 `SET`s, from one client or four, to a node and to a proxy. On five cores none was refused.
 With all processes on one core, four pipelines of 200,000 at the proxy had 31% refused, and none with the exemption. The other seven cases had none. Each ran once.
+The queue can be the client's own. A model that tested this fix pipelined ten reads of 100 KB and then 6,000 slow scripts of 1 KB, and had 98% of the scripts refused, with no other client.
 
 **Test.** TestUnreadRepliesDoNotHideAHalfCloseBehindAFullWindow fails without the fix.

@@ -28,6 +28,9 @@ These are the shares of writes that were refused, in loads of 2,000 values of 1 
 
 **Cost.** Shorter turns make smaller batches. Where neither refused a write, the loads took up to half as long again as on d0d74786, and more of the largest meet the proxy's timeout. With TLS, 96 loads on two cores had 34% refused, against 10% before (one run each).
 
+**Part 2 first refused a stream for good,** as a model that tested it found. If every batch made the reader wait, what it had read ahead never ran out, and kept one date. After one pause of the nodes, 46 of 46 fresh writes were late.
+Now it reads ahead again only once its input has had a new date, and none of 46 is. TestAStreamThatIsReadAheadGetsNewDates fails without that.
+
 **What is open.** A client whose window is full, and that gets no reply for 400 ms, is still refused. Eight loads of 20,000 values of 10 bytes on two cores had 74% refused, and none on d0d74786.
 A proxy has no credit for a connection, so it takes in tens of thousands of such writes before the first is answered.
 

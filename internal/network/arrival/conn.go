@@ -109,8 +109,11 @@ func (w *Watch) Wrap(sock net.Conn) *Conn {
 // Advance says that no date will be needed any more for what has been read.
 func (c *Conn) Advance() { c.advance, c.begun = true, true }
 
-// Keep undoes an Advance that no read has followed, since TLS had the input already.
-func (c *Conn) Keep() { c.advance = false }
+// Keep undoes an Advance that no read has followed, since TLS had the input already. It reports whether there was one.
+func (c *Conn) Keep() (undone bool) {
+	undone, c.advance = c.advance, false
+	return undone
+}
 
 // SetDelay says for how long the reader may have waited to run, since input woke it.
 func (c *Conn) SetDelay(d time.Duration) { c.delay = d }

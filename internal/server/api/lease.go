@@ -22,9 +22,10 @@ func (c *conn) newLease() lease.Lease {
 }
 
 // watchesByReading reports whether a reader that waits should read ahead, since nothing else shows the end of TLS.
-// What it takes gets an earlier date. That would shorten a proxy's timeouts, unless the input is never executed.
+// What it takes gets the earlier date of what is being executed. That would shorten a proxy's timeouts, and done
+// again and again, it would keep one date for good. Neither matters after QUIT.
 func (c *conn) watchesByReading() bool {
-	return c.arrivals.Encrypted && c.wrotePlainly && (!c.arrivals.Timed || c.quit) &&
+	return c.arrivals.Encrypted && c.wrotePlainly && (!c.arrivals.Timed && !c.needsDate || c.quit) &&
 		!c.lookahead.full() && c.account.fits(lookaheadCost-c.lookahead.size(), forSpeed)
 }
 

@@ -4,11 +4,13 @@ import (
 	"crypto/tls"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/lease"
+	"github.com/tallyhoe/verdict/internal/model/request"
 	"github.com/tallyhoe/verdict/internal/network/arrival"
 )
 
@@ -80,5 +82,47 @@ func TestAWriteWaitsInAQueueThoughItsClientHasFilledTheWindow(t *testing.T) {
 	load := times(2000, "SET a "+strings.Repeat("v", 1000))
 	if !(waitingReader{next: "SCAN 0"}).keepsLease(t, func(c *client) { c.flood(load...) }) {
 		bug.Error("the lease of a connected client has ended")
+	}
+}
+
+// A dateKeeper is a Backend that notes the date of each plain write, and holds it until the reader has begun to read ahead.
+type dateKeeper struct {
+	*adversary
+	sent atomic.Int64
+}
+
+func (d *dateKeeper) Submit(reqs []*request.Request) {
+	for _, r := range reqs {
+		if r.Lease.Held() {
+			d.sent.Store(int64(r.Lease.Sent))
+			d.stall("a", true)
+			time.AfterFunc(3*recheckEvery/2, func() { d.stall("a", false) })
+		}
+	}
+	d.adversary.Submit(reqs)
+}
+
+// If its date stood still, one pause would make all of its later writes late.
+func TestAStreamThatIsReadAheadGetsNewDates(t *testing.T) {
+	t.Parallel()
+	r := startDetached(t, withTLS(t))
+	backend := &dateKeeper{adversary: r.adversary}
+	r.Attach(1, backend)
+	c := r.dial()
+	c.Conn = tls.Client(c.Conn, &tls.Config{InsecureSkipVerify: true})
+	defer c.Close()
+	var fourth time.Duration
+	for i := range 14 {
+		c.send("SET a 1", "SCAN 0")
+		if i == 3 {
+			fourth = arrival.Now()
+		}
+		if i >= 2 {
+			c.want("OK")
+			c.receive()
+		}
+	}
+	if sent := time.Duration(backend.sent.Load()); sent < fourth {
+		t.Errorf("the latest write is dated %v, before the fourth batch at %v", sent, fourth)
 	}
 }

@@ -31,6 +31,7 @@ type wire struct {
 	arrivals  *arrival.Conn // rawSock, for reading
 	traffic   atomic.Int64  // rises whenever the socket gives or takes bytes
 	lookahead lookahead
+	needsDate bool // the reader has taken from the lookahead since its input last got a new date
 
 	mu         workMutex
 	reading    *reactor.Task // the reader
