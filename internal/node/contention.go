@@ -19,15 +19,15 @@ const (
 type contention struct {
 	looked, used time.Duration // when it last looked at the time used, and that time at the last lap
 
-	lap         world.Task // nil unless one is under way, which then owns the fields below
-	meter       cputime.Contention
-	ran, denied time.Duration
+	lap                  world.Task // nil unless one is under way, which then owns the fields below
+	meter                cputime.Contention
+	ran, denied, scaling time.Duration
 }
 
 func (c *contention) check(n *Node, elapsed time.Duration, m *health.Monitor) {
 	if c.lap != nil && c.lap.Done() {
 		c.lap = nil
-		m.NoteProcessorTime(c.ran, c.denied)
+		m.NoteProcessorTime(c.ran, c.denied, c.scaling)
 	}
 	if c.lap != nil || elapsed-c.looked < contentionInterval {
 		return
@@ -36,6 +36,6 @@ func (c *contention) check(n *Node, elapsed time.Duration, m *health.Monitor) {
 	c.looked = elapsed
 	if used := cputime.Used(); first || used-c.used >= contentionWork || m.WantsProcessorTime() {
 		c.used = used
-		c.lap = n.startTask(n.sender.task, func() { c.ran, c.denied = c.meter.Lap() })
+		c.lap = n.startTask(n.sender.task, func() { c.ran, c.denied, c.scaling = c.meter.Lap() })
 	}
 }

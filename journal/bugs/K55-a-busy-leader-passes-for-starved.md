@@ -17,7 +17,8 @@ The failures that we traced came in spells when the virtual machine's host stole
 **Fix.** A node holds a neighbour's figure against its own *without* that floor, which is what it would report if it had the load. Before that comparison makes a neighbour slow, it measures afresh, unless it has done so in the last 100 ms.
 It also starts its meter at once. The pings and the limits are unchanged.
 
-**Cost.** A starved node can be found about 100 ms later. A node whose own threads wait for 38% of the time that they run now blames no neighbour for waiting, even if it is nearly idle. It still blames one that stops.
+**Cost.** A starved node can be found about 100 ms later. A node that would be denied 38% under load now blames no neighbour for waiting, even if it is nearly idle. It still blames one that stops.
+The first version overrated that figure ([probe-1](probe-1-idle-followers-excused-a-starved-leader.md)). The runs below are of that version.
 
 **Not chosen** (argued). To count no wait while a core is idle would leave stolen time as it was. To measure every 100 ms would cost hundreds of idle nodes on one machine several cores.
 

@@ -501,6 +501,7 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [packages-7. On a slow link from the proxy, a plain `DEL` outlived its lease](packages-7-a-lease-on-a-slow-link.md)
 - [A lead of the packages' tester. `follow` could show a sold seat as free for a moment](packages-lead-follow-undid-its-listing.md)
 - [passing-1. After a failover, a caught write ran before earlier writes of its connection](passing-1-a-caught-write-passed-an-earlier-one.md)
+- [probe-1. Idle followers excused a leader at half speed](probe-1-idle-followers-excused-a-starved-leader.md)
 - [recall-1. After a lost transcript, the proxy gave a reused ID another command's outcome](recall-1-a-reused-id-got-anothers-outcome.md)
 - [repair-1. A refunded cart that was open again was not named](repair-1-a-refunded-cart-was-not-named.md)
 - [repair-2. The guide had the operator overwrite another cart's lock](repair-2-the-guide-overwrote-a-lock.md)

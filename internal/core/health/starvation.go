@@ -13,15 +13,16 @@ import (
 // Nor does it fall when the load leaves. So unlike a round trip, it does not follow the leadership.
 type starvation struct {
 	ran, denied float64 // seconds, decayed with stallWindow as time constant
+	scaling     float64 // the part of denied that would grow with its load
 	at          time.Duration
 	wanted      bool // a judgement waits for the next measure
 }
 
 // NoteProcessorTime records that since the last call this node's threads have run for so long,
-// and have been kept from a core for so long by anything but each other.
-func (m *Monitor) NoteProcessorTime(ran, denied time.Duration) {
+// and have been kept from a core for so long by anything but each other. Of that, scaling would grow with its load.
+func (m *Monitor) NoteProcessorTime(ran, denied, scaling time.Duration) {
 	s := m.starvation.decayed(m.elapsed)
-	m.starvation = starvation{s.ran + ran.Seconds(), s.denied + denied.Seconds(), m.elapsed, false}
+	m.starvation = starvation{s.ran + ran.Seconds(), s.denied + denied.Seconds(), s.scaling + scaling.Seconds(), m.elapsed, false}
 }
 
 // WantsProcessorTime reports whether [Monitor.NoteProcessorTime] should be called soon, however little this node has run.
@@ -29,7 +30,7 @@ func (m *Monitor) WantsProcessorTime() bool { return m.starvation.wanted }
 
 func (s starvation) decayed(now time.Duration) starvation {
 	decay := math.Exp(-float64(now-s.at) / float64(stallWindow))
-	return starvation{s.ran * decay, s.denied * decay, now, s.wanted}
+	return starvation{s.ran * decay, s.denied * decay, s.scaling * decay, now, s.wanted}
 }
 
 // share is at most 1, which is a node at half speed. A node counts as
@@ -44,7 +45,7 @@ func (s starvation) underLoad() float64 {
 	if s.ran == 0 {
 		return 0
 	}
-	return min(s.denied/s.ran, 1)
+	return min(s.scaling/s.ran, 1)
 }
 
 // stalledBeyond returns by how much a neighbour stalls more than is usual, and than this node would with its load.

@@ -16,7 +16,7 @@ func (m *mesh) work(limit time.Duration, use func(cluster.NodeID) coreUse, done 
 	return m.until(limit, func() bool {
 		for _, id := range nodes {
 			if u := use(id); m.now%lap == 0 {
-				m.monitors[id].NoteProcessorTime(time.Duration(u.runs*float64(lap)), time.Duration(u.denied*float64(lap)))
+				m.monitors[id].NoteProcessorTime(time.Duration(u.runs*float64(lap)), time.Duration(u.denied*float64(lap)), time.Duration(u.denied*float64(lap)))
 			}
 		}
 		return done()
@@ -116,10 +116,11 @@ func TestAStarvedNodeStaysSuspectedOverAnIdleLink(t *testing.T) {
 type sharedHost struct {
 	*mesh
 	unnoted map[cluster.NodeID]coreUse // in seconds
+	scaling float64                    // the share of their waits that would grow with their load
 }
 
 func newSharedHost() sharedHost {
-	h := sharedHost{newMesh(), map[cluster.NodeID]coreUse{}}
+	h := sharedHost{newMesh(), map[cluster.NodeID]coreUse{}, 1}
 	h.echoing = true
 	return h
 }
@@ -134,7 +135,7 @@ func (h sharedHost) work(limit time.Duration, use func(cluster.NodeID) coreUse, 
 			u := h.unnoted[id]
 			u = coreUse{u.runs + use(id).runs*lap.Seconds(), u.denied + use(id).denied*lap.Seconds()}
 			if m := h.monitors[id]; u.runs >= 0.06 || m.WantsProcessorTime() {
-				m.NoteProcessorTime(time.Duration(u.runs*1e9), time.Duration(u.denied*1e9))
+				m.NoteProcessorTime(time.Duration(u.runs*1e9), time.Duration(u.denied*1e9), time.Duration(h.scaling*u.denied*1e9))
 				u = coreUse{}
 			}
 			h.unnoted[id] = u
@@ -168,5 +169,14 @@ func TestIdleFollowersDemoteALeaderThatAloneIsKeptWaiting(t *testing.T) {
 	}
 	if took := h.work(5*time.Second, firstAndRest(coreUse{0.5, 0.5}, follower), func() bool { return !h.agreed() }); took != never {
 		t.Errorf("it is cleared after %v", took)
+	}
+}
+
+func TestIdleFollowersThatWaitAtEachWakeUpDemoteALeaderAtHalfSpeed(t *testing.T) {
+	h, follower := newSharedHost(), coreUse{0.07, 0.05}
+	h.scaling = 0.05
+	h.work(2*time.Second, firstAndRest(coreUse{1, 0.05}, follower), h.anyAgreed)
+	if h.work(2*time.Second, firstAndRest(coreUse{0.5, 0.5}, follower), h.agreed) == never {
+		t.Error("it is not demoted")
 	}
 }

@@ -15,7 +15,7 @@ import (
 func (s *stage) reportStarvation() {
 	s.pass(2 * timeout) // so that the leader is not new
 	for _, n := range s.nodes {
-		n.process.world.Health.NoteProcessorTime(time.Second, 3*time.Second)
+		n.process.world.Health.NoteProcessorTime(time.Second, 3*time.Second, 3*time.Second)
 	}
 	for range 10 { // idle links are seldom pinged
 		for _, n := range s.nodes {

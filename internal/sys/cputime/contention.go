@@ -17,10 +17,11 @@ type Contention struct {
 type threadTime struct{ ran, waited time.Duration }
 
 // Lap returns, since the last call, for how long the process's threads ran, and for how long they were denied a core.
-func (c *Contention) Lap() (ran, denied time.Duration) {
+// Of the latter, scaling is the part that would grow with the process's load.
+func (c *Contention) Lap() (ran, denied, scaling time.Duration) {
 	fs, err := procfs.NewDefaultFS()
 	if err != nil {
-		return 0, 0
+		return 0, 0, 0
 	}
 	self, _ := fs.Self()
 	status, _ := self.NewStatus()
@@ -34,23 +35,33 @@ func (c *Contention) Lap() (ran, denied time.Duration) {
 			ran, waited = ran+now.ran-then.ran, waited+now.waited-then.waited
 		}
 	}
-	var busy, steal time.Duration // of the cores that the process may use
+	var whole, busy, steal time.Duration // of the cores that the process may use
 	for _, core := range status.CpusAllowedList {
 		if then, known := before.cores[int64(core)]; known {
 			now := c.cores[int64(core)]
 			stolen := seconds(now.Steal - then.Steal)
 			busy += c.at.Sub(before.at) - seconds(now.Idle+now.Iowait-then.Idle-then.Iowait) - stolen
 			steal += stolen
+			whole += c.at.Sub(before.at)
 		}
 	}
+	denied, scaling = denial(threadTime{ran, waited}, whole, busy, steal)
+	return ran, denied, scaling
+}
+
+// denial takes the times of the process's threads, and those of its cores: in all, busy and stolen.
+func denial(own threadTime, whole, busy, steal time.Duration) (denied, scaling time.Duration) {
 	if busy <= 0 {
-		return ran, 0
+		return 0, 0
 	}
 	// Threads also wait for each other, so the wait counts only as far as something else has used those cores.
 	// Steal time is not kept by process. This one has its share, by the time that it ran.
-	byPrograms := min(waited, max(busy-ran, 0))
-	byHost := time.Duration(float64(steal) * min(float64(ran)/float64(busy), 1))
-	return ran, byPrograms + byHost
+	others := max(busy-own.ran, 0)
+	byPrograms := min(own.waited, others)
+	byHost := time.Duration(float64(steal) * min(float64(own.ran)/float64(busy), 1))
+	// An idle process may wait longer at each wake-up than it then runs. A busy one would lose only the others' share of the cores.
+	atMost := time.Duration(float64(own.ran) * float64(others) / float64(whole))
+	return byPrograms + byHost, min(byPrograms, atMost) + byHost
 }
 
 func readThreads(fs procfs.FS, pid int) map[int]threadTime {

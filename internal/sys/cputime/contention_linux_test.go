@@ -40,7 +40,7 @@ func TestAProgramThatTakesTheCoreIsFound(t *testing.T) {
 	for start := Used(); Used()-start < 200*time.Millisecond; {
 		continue
 	}
-	if ran, denied := c.Lap(); ran < 100*time.Millisecond || denied < ran/4 {
+	if ran, denied, _ := c.Lap(); ran < 100*time.Millisecond || denied < ran/4 {
 		t.Errorf("the process ran for %v, and was denied %v", ran, denied)
 	}
 }
