@@ -545,6 +545,7 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [state-3. A write that lost leaked the names of its keys](state-3-a-lost-write-leaked-its-keys.md)
 - [state-4. A release that returned its hold was refused](state-4-a-release-that-returned-its-hold.md)
 - [steady-1. The proxy took a slow large write for an outage](steady-1-a-probe-waited-for-credit.md)
+- [stop-1. Nodes that stop together close their connections after 5.3 s](stop-1-nodes-that-stop-together-close-late.md) **open**
 - [stopped-1. A stopped replica pinned its node's log](stopped-1-a-stopped-replica-pins-the-log.md) **open**
 - [tape-1. `restore` refused a backup on the very nodes that it came from](tape-1-a-backup-did-not-fit-its-own-nodes.md)
 - [tape-2. `backup` failed, with a false reason, amid plain writes with large replies](tape-2-a-shortage-stopped-backups.md)

@@ -32,6 +32,7 @@ That costs 33 bytes a term in each snapshot and delta, and about 15 bytes in eac
 **What cannot be noticed.** All of it takes a fault outside the model.
 
 - The lineage is bounded, at 1,024 terms. A replica that has missed more is taken for one that is behind. Stopping it instead would stop sound replicas, within the model.
+  A model that challenged this called the bound a choice: a group could keep its lineage back to its furthest member, or set that replica's files aside (argued, not built).
 - By reading: a paused leader whose very term has been led again can confirm a read until its first append is refused.
 
 **Tests.** TestAReplicaWithAnotherHistoryStopsAndItsProcessGoesOn fails without the first fix, with a shorter log and with a longer one.

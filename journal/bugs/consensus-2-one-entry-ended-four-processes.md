@@ -20,3 +20,5 @@ The node writes nothing more for the group, so the files stay as they are. It pa
 These still end the process, since they concern more than one replica: a failure of the allocator, a sync mark that cannot be emptied, a malformed answer from a peer, and a leader's forecast that errs. So does a misfit among the last entries of a replica that is being frozen or retired, but only once.
 
 **Test.** TestAnEntryThatDoesNotFitStopsOnlyItsReplica panics without the fix, both in a replay and afterwards. Any other run of the simulator fails if a replica stops.
+
+**The tester's script** waits for all five nodes to be ready, which the one with the stopped replica rightly never is. A copy that waits for the other four shows the panics on d0d74786 (2 of 2), and none now.

@@ -51,4 +51,7 @@ A client's machine that stands still for over about 0.7 s can look cut off. [cut
 
 Two ways to catch more of the short cuts were argued, and not built: pooling the evidence of all connections from one address, and trusting one lost probe on a network that has lately lost none. Each takes a client machine's pause of 200 ms for a cut.
 
+**A model refuted a part of this,** on plain sockets. After cuts of 0.1 to 0.9 s the IPv4 ID had skipped 1 to 4, and otherwise 0, so the packets do differ. Reading that needs a raw socket or eBPF, which a node does not have the rights for.
+And a server can send a byte unasked, as TCP's urgent data: one every 50 ms left redis-py's replies intact. But a middlebox may put that byte into the stream, and so corrupt a reply. Neither was built. The case of the relay held.
+
 **Tests.** TestAPlainWriteDoesNotOutliveACutOfItsClientAlone was expected to fail, and now also demands the refusal. TestEveryCutOfTwoSecondsIsFound and TestLossIsRarelyTakenForACutHoweverLateTheProberIs play both kernels. TestOnlyTheFirstInputAfterACutIsLateAlsoIfTheReaderWasBusy checks the leases.
