@@ -49,6 +49,7 @@ These are go-redis's defaults, with holds between two-slot `MGET`s, in one run e
 **Its cost.** A stream that always has a backlog pauses for 40 ms in every 400 or more. Its commands can count as twice as old as they are. One with 4 MB in flight and replies after about a second had no refusal in three runs.
 
 **What is open.** A library without a greeting looks like `redis-cli --pipe`, whose bulk loads must be served. And refusing takes time too, so a still larger pipeline, or one on a slow link, can outlast any timeout.
+A sender that stands still makes a lull, so the rest gets a new timeout (sluice-2): frozen for a second within 250 MB, go-redis ran it twice in two runs of two.
 
 **Tests.** TestEveryPieceOfAPipelineIsTimedFromWhenItCame. For the ledger, TestInputThatWaitsUnreadIsTimedFromItsOwnArrival and TestABulkLoadIsTimedFromWhenItsLastMegabyteBegan.
 TestADelayCoversWaitsThatOverlap went with its mechanism; TestAPipelinesTimeoutsDoNotAddUpInAProxy keeps its scenario.

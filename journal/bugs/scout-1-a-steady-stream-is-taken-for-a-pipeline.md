@@ -1,5 +1,7 @@
 # scout-1. The proxy took a library's steady stream for one pipeline
 
+**Mended for a stream that the proxy keeps up with.**
+
 **Found by** a model that tested the second fix of [gateway-5](gateway-5-a-pipelines-timeouts-added-up.md), which caused it.
 
 **How it showed.** A client sent `HELLO`, writes at its own pace, and a read of two slots every 10 ms.
@@ -12,16 +14,25 @@ So the time in which the reader was busy counted as proof of a fast sender, and 
 
 The first version asked for only half of the time. A pipeline of 117 MB on a link of 400 Mbit/s then passed for a stream at times, and took up to 4.7 s, near go-redis's resend. It now takes 4.2 to 4.4 s, and took 4.3 s before.
 
+**That ran a pipeline twice** (sluice-1, found by a model that tested it). A link fell from 2 Gbit/s to 30 Mbit/s for a second, within 250 MB from go-redis. One slow sample then stood for all of it, and 7 of 8 ran twice, against 1 of 8 before.
+So a sample is not believed if at its pace the flood could not have come in four thirds of its age. With dips to 30 to 400 Mbit/s, all of 13 then ran once.
+
+We also tried to believe no sample once a flood had filled the lookahead. That ran no fewer twice, and brought the stream's refusals back in 3 runs of 7.
+
 A simpler rule would end the flood after any such wait. It was not built: a pipeline on a link of 1 Gbit/s makes the reader wait too, and would get a new timeout each time.
 
 | Load, on four shared cores | Before | After |
 |---|---|---|
-| 30 MB/s, no fault | three gaps of about 0.5 s in each of two runs | no gap of over 0.3 s and no refusal, in three runs |
+| 30 MB/s, no fault | three gaps of about 0.5 s in each of two runs | no refusal in 11 runs, and gaps of 0.3 to 0.5 s in the 7 that were slowest |
 | 2 MB/s, nodes paused for 1.5 s | 1.6 s more of silence, 6,371 refusals | 0.4 s more, about 3,600 |
 | go-redis's pipelines of 10 to 500 MB, over TCP and a Unix socket | all 16 ran once, in 2.7 to 3.9 s | the same, with the first version |
 
 **Cost.** A stream that keeps its reader busy still pauses for a sample or two, and a write that comes in a pause is timed from the flood's start. Over 16 MiB in flight is [scout-2](scout-2-a-stream-with-a-huge-backlog.md).
 
-**Tests.** TestAStreamWithItsOwnPaceSoonEndsItsFlood fails without the fix. TestAPipelineThatComesFasterThanItWasServedStaysAFlood holds the other side.
+**What is open.** A stream that has fallen behind its own pace looks like a pipeline until it has made that up, or has filled the lookahead.
+
+**Tests.** TestAStreamWithItsOwnPaceSoonEndsItsFlood fails without the fix. TestAPipelineThatComesFasterThanItWasServedStaysAFlood holds the other side, and TestADipOfItsLinkDoesNotEndAFloodAtOnce fails with sluice-1.
 
 **Changed test.** TestASteadyStreamWithABacklogIsNoPipeline ran for 5 s at a proxy whose timeout was a minute, so it could not fail. That is now 2.5 s.
+
+**Expected to fail:** TestAStreamThatWasHeldUpSoonEndsItsFlood

@@ -41,7 +41,7 @@ func (f *flood) hasOwnPace(n int, waited, age time.Duration) bool {
 	}
 	f.sample = pace{}
 	toSend := s.waited.Seconds() * float64(f.bytes) / float64(s.bytes)
-	return toSend >= age.Seconds()*3/4
+	return toSend >= age.Seconds()*3/4 && toSend <= age.Seconds()*4/3 // a slower pace cannot have brought the flood, so it is only a dip
 }
 
 // isLongFlood reports whether the input has one date, though the ledger would give it a later one.

@@ -3,6 +3,8 @@ package arrival
 import (
 	"testing"
 	"time"
+
+	labmark "github.com/tallyhoe/verdict/internal/lab/mark"
 )
 
 // readAhead has a flood begin a second into the test, and be read by a busy reader for its age.
@@ -38,5 +40,21 @@ func TestAPipelineThatComesFasterThanItWasServedStaysAFlood(t *testing.T) {
 				t.Errorf("with %d bytes a millisecond, a flood of %v ended after %v", burst, age, took)
 			}
 		}
+	}
+}
+
+// It has come at 50 MB/s, and its link then carries 4 MB/s for a while.
+func TestADipOfItsLinkDoesNotEndAFloodAtOnce(t *testing.T) {
+	const age = 1500 * time.Millisecond
+	if took, _ := readAhead(age, 75e6, 4000, time.Millisecond); took < age {
+		t.Errorf("it ended after %v", took)
+	}
+}
+
+// It sends 30 MB/s, and a slow reader has held it to half of that.
+func TestAStreamThatWasHeldUpSoonEndsItsFlood(t *testing.T) {
+	open := labmark.OpenBug(t, "scout-1", "held back for")
+	if took, _ := readAhead(400*time.Millisecond, 6e6, 300_000, 10*time.Millisecond); took > 5*Lull {
+		open.Errorf("its replies were held back for %v", took)
 	}
 }
