@@ -172,6 +172,26 @@ func TestABlockEndsIfItsConnectionFillsWithInput(t *testing.T) {
 	}
 }
 
+func TestQuitEndsABlockAlsoAfterAPlainWrite(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, local.Config{Nodes: 1})
+	for _, addr := range []string{c.Addrs()[0], startSidecar(t, c).addr} {
+		reader := dial(t, addr)
+		reader.served("SET", "seat", "sold")
+		cursor := reader.served("CHANGES", "{quiet}", "$").([]any)[0]
+		reader.send("CHANGES", "{quiet}", cursor, "BLOCK", 0)
+		reader.send("QUIT")
+		must(t, reader.flush())
+		giveUp := time.AfterFunc(30*time.Second, func() { reader.Close() }) // half of the block
+		_, err := reader.receive()
+		giveUp.Stop()
+		must(t, err)
+		reply, err := reader.receive()
+		must(t, err)
+		same(t, reply, "OK")
+	}
+}
+
 // The block is shorter than a lease, and the hang-up waits in the client's machine.
 func TestAWriteBehindABlockWaitsForASignOfItsClient(t *testing.T) {
 	if runtime.GOOS != "linux" {

@@ -42,6 +42,6 @@ A proxy has no credit for a connection, so it takes in tens of thousands of such
 | Reading a whole load ahead, or a larger buffer in the kernel | Argued only. A longer load fills that too, and what waits there uses up the proxy's timeout. |
 | A longer limit | It would bring back the undone sales. |
 
-**Tests.** TestAWriteBeforeQuitWaitsInAQueueWhileItsClientIsConnected, TestAReaderThatWaitsStillSeesItsClient and TestAProxysReadersShareARound fail without the fix. TestAReaderThatWaitsSeesItsClientLeave guards the other side.
+**Tests.** TestAWriteBeforeQuitWaitsInAQueueWhileItsClientIsConnected, TestAReaderThatWaitsStillSeesItsClient and TestAProxysReadersShareARound fail without the fix. TestAReaderThatWaitsSeesItsClientLeave guards the other side, and TestQuitEndsABlockAlsoAfterAPlainWrite that part 1 does not wait for a block.
 
 **Expected to fail:** TestAWriteWaitsInAQueueThoughItsClientHasFilledTheWindow.
