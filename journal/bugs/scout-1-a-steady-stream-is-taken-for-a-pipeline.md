@@ -30,6 +30,8 @@ A simpler rule would end the flood after any such wait. It was not built: a pipe
 **Cost.** A stream that keeps its reader busy still pauses for a sample or two, and a write that comes in a pause is timed from the flood's start. Over 16 MiB in flight is [scout-2](scout-2-a-stream-with-a-huge-backlog.md).
 
 **What is open.** A stream that has fallen behind its own pace looks like a pipeline until it has made that up, or has filled the lookahead.
+On busier cores, the model that tested the fix saw gaps at 30 MB/s in 6 runs of 6 once it asked for three quarters, and refusals in 2 (sluice-3). Before the fix all 6 had both, and with the first version none.
+We kept three quarters, since these refusals are true, and half of the time gave pipelines new dates.
 
 **Tests.** TestAStreamWithItsOwnPaceSoonEndsItsFlood fails without the fix. TestAPipelineThatComesFasterThanItWasServedStaysAFlood holds the other side, and TestADipOfItsLinkDoesNotEndAFloodAtOnce fails with sluice-1.
 
