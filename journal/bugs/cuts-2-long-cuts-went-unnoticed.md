@@ -18,6 +18,8 @@ So behind a shut window, a repeat now counts as a cut, if the client is heard ha
 
 **Its cost.** With no cut, a client that had left the reply unread for 7 s had its next write refused, in four tries of four. The write after that was served. After 4 s or less, none of 16 was refused. By reading, its writes that still wait at the node are refused too.
 A client that reads slowly is as silent, since its machine reopens the window in large steps. That tester's clients read 1 KB every 20 to 100 ms, and 4 of 20 had a write refused.
+Behind a shut window, one lost acknowledgement can pass for a cut too, since the kernel does not tell the time of the repeat from that of a later answer to a probe. A model that tested this had 13 and 14 of 108 next writes refused, and none before.
+With 2% random loss it saw no change, and with 5%, 14 refusals in 1,180 rounds against 7.
 `TCP_RTO_MAX_MS` would keep the probes coming, and so spare that client. But it needs Linux 6.15, and also ends a connection after about 15 s of silence. It was not tried.
 
 **Tests.** TestACutDuringAPauseIsFoundByItsLostProbes, TestTheFirstWriteAfterACutInTheHandshakeIsLate and TestAClientThatSendsAndAcknowledgesNothingIsCutOff. They give the rules the kernel's figures; the finder's script checked those on real links.
