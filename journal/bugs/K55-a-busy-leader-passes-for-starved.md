@@ -32,3 +32,6 @@ TestRunawayScriptsCauseNoElection is unchanged. Its case with one group ran on e
 | With a busy loop on every core for 1.5 s in each 5 | 6 of 6 | 0 of 6 |
 
 A node with a noisy neighbour of its own still loses its groups. In one run each of `bench faults half-cpu --cores-each 1 --rate 80000`, three peers suspected it 1.1 to 1.5 s into each of three faults before, and 1.1 to 1.3 s after.
+
+With both fixes, TestALeaderIsNotDeposedForMakingManyLargeReplies passed 12 of 12 runs on eight shared cores. In turn with those, 061ea21d failed 12 of 12.
+It still failed two of four earlier runs on those cores, for another reason: the leader was silent for about 25 ms. Why was not traced.
