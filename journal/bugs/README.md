@@ -529,7 +529,7 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [sale-2. With hundreds of long scripts waiting, the proxy still said `unknown`](sale-2-unknown-behind-many-scripts.md)
 - [sale-3. A second restart, while a proof was withheld, stopped groups](sale-3-a-second-restart-without-a-proof.md)
 - [sale-4. After a downgrade, a withheld proof was believed](sale-4-a-downgrade-believed-a-withheld-proof.md)
-- [scout-1. The proxy took a library's steady stream for one pipeline](scout-1-a-steady-stream-is-taken-for-a-pipeline.md) **open**
+- [scout-1. The proxy takes a library's steady stream for one pipeline](scout-1-a-steady-stream-is-taken-for-a-pipeline.md) **open**
 - [scout-2. The proxy refuses a library's stream that has over 16 MiB in flight](scout-2-a-stream-with-a-huge-backlog.md) **open**
 - [scout-4. A long script without a loop passes for short](scout-4-a-long-script-passes-for-short.md)
 - [scout-5. Slow readers at a starved proxy lost large replies](scout-5-slow-readers-lose-large-replies.md)
