@@ -35,3 +35,6 @@ A node with a noisy neighbour of its own still loses its groups. In one run each
 
 With both fixes, TestALeaderIsNotDeposedForMakingManyLargeReplies passed 12 of 12 runs on eight shared cores. In turn with those, 061ea21d failed 12 of 12.
 It still failed two of four earlier runs on those cores, for another reason: the leader was silent for about 25 ms. Why was not traced.
+Such a silence also failed the runaway scripts' case with 64 groups in 2 of 14 runs, two at a time on those cores. One at a time, it passed 4 of 4.
+
+A model that tested the second fix (7b73a02b) could not confirm it, as its cores were too busy.
