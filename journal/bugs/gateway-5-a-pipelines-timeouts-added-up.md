@@ -56,4 +56,4 @@ TestADelayCoversWaitsThatOverlap went with its mechanism; TestAPipelinesTimeouts
 
 For the second design, TestALibrarysPipelineHasOneTimeoutHoweverLongItIs, which was expected to fail, and TestASteadyStreamWithABacklogIsNoPipeline.
 
-**Expected to fail:** TestTheLongPipelineOfALibraryWithoutAGreetingHasOneTimeout
+**Expected to fail:** TestTheLongPipelineOfALibraryWithoutAGreetingHasOneTimeout, TestAPipelineWhoseSenderStandsStillKeepsItsDate

@@ -18,7 +18,7 @@ That cut the silence after the pause to 0.4 s. Two models tested the versions, w
 |---|---|---|
 | half of its age (681da534) | no gap or refusal in 6 runs | 120 MB at 400 Mbit/s ran twice in 1 of 3 |
 | three quarters (c9567b99) | gaps in 6 of 6 and refusals in 2, on busy cores (sluice-3) | 250 MB ran twice in 7 of 8, if its link fell to 30 Mbit/s for a second (sluice-1) |
-| three quarters to four thirds (20d71ada) | gaps in 7 of 11 | the same in 9 of 12, with a fall to 100 to 180 Mbit/s; none of 12 did without the sample |
+| three quarters to four thirds (20d71ada) | gaps in 7 of 11 | with a fall to 100 to 180 Mbit/s, it ran twice in 13 of 18, and in 6 of 11 for the other model; before any sample, in 0 of 12 and 1 of 11 |
 | the same, unless it has once filled the lookahead | refusals in 3 of 7 | not run with those falls |
 
 **Why it was taken back.** While a pipeline's link carries only as much as the proxy serves, it sends the same bytes at the same times as a stream. Any shorter look therefore lets a shorter dip give it a second timeout.

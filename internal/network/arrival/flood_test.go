@@ -53,3 +53,11 @@ func TestADipOfItsLinkDoesNotEndAFloodAtOnce(t *testing.T) {
 		}
 	}
 }
+
+// Its sender is frozen for a second, and then sends the rest.
+func TestAPipelineWhoseSenderStandsStillKeepsItsDate(t *testing.T) {
+	open := labmark.OpenBug(t, "gateway-5", "got a new date")
+	if _, ended := readAhead(1500*time.Millisecond, 30e6, 16<<20, time.Second); ended {
+		open.Error("the rest of the pipeline got a new date")
+	}
+}
