@@ -20,3 +20,5 @@ TestProxyRepliesAsANodeDoesWithoutAReset, a large test, demands that one of thre
 
 **Unchanged.** TestChaos's run did not fail: see [K15](K15-suspicions-that-were-never-settled.md). TestAControllersQuestionsShowThatItRuns is [F20](F20-a-test-waited-for-a-former-controller.md), and TestVerdictsArePromptInASurge shows [P1](P1-late-verdicts-in-a-surge.md).
 The three tests of busy leaders and TestTheTutorialsCommands (K56) are large tests, and were not run under load again.
+
+**TestALargeWriteFromJavaEndsThoughTheProxyReadsNothing** missed its minute once, on a machine with three times as many busy threads as cores. The Java driver read its line of 16 MiB with a `Scanner`, which made the test take 8 to 31 s. With a `BufferedReader` it takes 3 to 4 s. Its limit and its load are as before.

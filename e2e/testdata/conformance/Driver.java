@@ -1,10 +1,11 @@
+import java.io.BufferedReader;
+import java.io.InputStreamReader;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Scanner;
 import java.util.function.Supplier;
 
 /** Makes the calls that e2e/driver_test.go describes. */
@@ -16,9 +17,10 @@ final class Driver {
         String script = Files.readString(Path.of(args[2]));
         connect = () -> new Verdict(URI.create(args[0]), Integer.parseInt(args[1]), script);
         Verdict v = connect.get();
-        for (var lines = new Scanner(System.in); lines.hasNextLine(); ) {
+        var lines = new BufferedReader(new InputStreamReader(System.in)); // a Scanner takes seconds over a long line
+        for (String line; (line = lines.readLine()) != null; ) {
             try {
-                System.out.println(describe(call(v, lines.nextLine().split(" "))));
+                System.out.println(describe(call(v, line.split(" "))));
             } catch (IllegalArgumentException e) {
                 System.out.println("refused");
             }
