@@ -6,9 +6,11 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"github.com/tallyhoe/verdict/audit/record"
@@ -70,6 +72,9 @@ func (c *cluster) cutDisksPower(nodes ...*node) {
 	c.mark(record.Down, nodes...)
 	signalAll(syscall.SIGSTOP, nodes)
 	for _, n := range nodes {
+		awaitStop(n.cmd.Process.Pid)
+	}
+	for _, n := range nodes {
 		n.doomed.Store(true)
 		shutDown(n.drive)
 	}
@@ -78,6 +83,21 @@ func (c *cluster) cutDisksPower(nodes ...*node) {
 	}
 	c.killProcesses(nodes...)
 	c.remount(nodes...)
+}
+
+// awaitStop returns once SIGSTOP has taken hold of the process, or that has ended. Until then it could
+// see its disk fail, which is another fault than a power cut. It waits for one thread only, so that syncs are still cut short.
+func awaitStop(pid int) {
+	stopped := func(thread procfs.Proc) bool {
+		stat, err := thread.Stat()
+		return err == nil && (stat.State == "T" || stat.State == "Z")
+	}
+	for {
+		if threads, err := procfs.AllThreads(pid); err != nil || len(threads) == 0 || slices.ContainsFunc(threads, stopped) {
+			return
+		}
+		wait(0.001)
+	}
 }
 
 func withDrives(c *cluster) {

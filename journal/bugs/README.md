@@ -380,6 +380,7 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [F28. Two kinds of stale read could pass the checks](F28-no-test-caught-two-stale-reads.md)
 - [F29. More tests that failed by chance](F29-more-tests-that-failed-by-chance.md)
 - [F30. A test knew one of two true refusals](F30-a-test-knew-one-of-two-true-refusals.md)
+- [F31. In the audit, a node saw its power cut coming](F31-a-power-cut-that-a-node-saw-coming.md)
 - [fences-1. Under a leader with a fast clock, a restart was deaf for a second](fences-1-a-restart-was-deaf-for-a-second.md)
 - [fences-2. One fast clock ended a proof if the voter that agreed was a second late](fences-2-a-late-voter-could-not-save-a-proof.md)
 - [fences-3. A node with a slow clock ended another voter's proof](fences-3-a-slow-clock-ended-anothers-proof.md)
@@ -439,7 +440,7 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [java-1. A large write from the Java example had no timeout](java-1-a-large-write-had-no-timeout.md)
 - [instant-7. A backup of different instants exited with 0](instant-7-a-backup-of-different-instants-exited-with-0.md)
 - [K1. The originals of three moved folders served at once, without a committed write](K1-three-moved-folders-served-at-once.md)
-- [K9. A deposed leader said `no-room` of a committed ID](K9-a-deposed-leader-said-no-room.md)
+- [K9. A deposed leader said `no-room` of a committed ID](K9-a-deposed-leader-said-no-room.md) **open**
 - [K12. `DBSIZE` was wrong in two old libraries](K12-dbsize-in-two-old-libraries.md) **open**
 - [K13. Time was lost when leaders died before their first stamps](K13-a-trimmed-log-renamed-its-stamp.md)
 - [K15. Suspicions of wrong answers that were never settled](K15-suspicions-that-were-never-settled.md)
@@ -485,6 +486,7 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [meter-2. One client that watched free seats made other clients' scripts wait for seconds](meter-2-a-watcher-held-up-other-clients-scripts.md)
 - [meter-3. Transactions of long floats, within the limit, caused elections](meter-3-long-floats-in-many-groups-caused-elections.md)
 - [mute-1. A node that could not send let an ID expire](mute-1-a-muted-node-let-an-id-expire.md)
+- [oneway-1. Answers are late behind one-way cuts](oneway-1-late-answers-behind-one-way-cuts.md) **open**
 - [operator-1. `import` left out a quarter of the keys, and exited with 0, if Redis restarted](operator-1-an-import-lost-keys-to-a-restart.md)
 - [operator-2. After a full disk, `verdict changes >> file` had no whole line for a change](operator-2-an-export-lost-a-line.md)
 - [operator-3. One key with the reserved prefix stopped `import` on every run](operator-3-a-reserved-key-stopped-an-import.md)

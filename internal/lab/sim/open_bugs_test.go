@@ -176,3 +176,23 @@ func TestAVoterWhoseDiskIsDeadIsNotHealthyInAQuietGroup(t *testing.T) {
 		s.must(len(s.leader.replica(0).Healthy()) <= 2, "only two voters count as healthy")
 	})
 }
+
+// playSeed is for a bug that has only a seed. Any change to the simulator may take it elsewhere.
+func playSeed(t mark.Test, seed uint64) {
+	t.Parallel()
+	if r := runScripts(seed, scripts, nil); r.Failure != nil {
+		t.Errorf("%v", r.Failure)
+	}
+}
+
+func TestBeforeFinalizeADeposedLeaderDoesNotSayNoRoomOfACommittedID(t *testing.T) {
+	playSeed(mark.OpenBug(t, "K9", "not-applied no-room .* but the log says {Status:committed"), 5028997)
+}
+
+func TestALeaderThatIsLeftWithOneWayLinksGivesPromptVerdicts(t *testing.T) {
+	playSeed(mark.OpenBug(t, "oneway-1", "^two-timeouts"), 5083403)
+}
+
+func TestANodeThatCannotSendAnswersAFateInTime(t *testing.T) {
+	playSeed(mark.OpenBug(t, "oneway-1", "^prompt-unknown"), 5089530)
+}
