@@ -4,7 +4,7 @@ A model that wrote none of the changes from 72943cd1 to 85e34205 checked them. *
 
 ## The audit
 
-`audit/short.sh` ran once on 85e34205, with seed 496344, drawn at random beforehand. [Of 27 plans](../results/audit.md), 25 passed. `overload` had 5 late verdicts, and `surge-two-cores` 7, of up to 641 ms. Neither was run again.
+`audit/short.sh` ran once on 85e34205, with seed 496344, drawn at random beforehand. Of 27 plans (`git show d0d74786:results/audit.md`), 25 passed. `overload` had 5 late verdicts, and `surge-two-cores` 7, of up to 641 ms. Neither was run again.
 The recorder had not stood still in any case that the report prints, so [P1](bugs/P1-late-verdicts-in-a-surge.md) stays open. The run had six cores where those of journals 183 and 202 had four, so their counts cannot be compared.
 
 Before that, seven other plans ran once on 61c18b1a, one at a time, with seed 496673: `restarts`, `power-cuts`, `pending`, `pending-go`, `one-way`, `cold-starts` and `stalls`.

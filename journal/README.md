@@ -202,3 +202,4 @@ Models wrote and checked all of it. An entry describes the code of its time, and
 - [208. A deadline in every queue](208-a-deadline-in-every-queue.md)
 - [209. What the later fixes cost](209-what-the-later-fixes-cost.md)
 - [210. The contradictions](210-the-contradictions.md)
+- [211. The check after the last fix](211-the-check-after-the-last-fix.md)
