@@ -14,6 +14,7 @@ With all processes on one core, four pipelines of 200,000 at the proxy had 31% r
 The queue can be the client's own. A model that tested this fix pipelined ten reads of 100 KB and then 6,000 slow scripts of 1 KB, and had 98% of the scripts refused, with no other client.
 
 **Changed tests.** Under the race detector, a node can be that far behind on the 100 MB of TestAPipelineOfGoRedisThatIsWrittenBeforeItIsReadIsAnswered. It failed in both full runs after this fix, and in none of six by itself.
-The choice was between this refusal and the late write, and the refusal stays. Under the detector only, that test and the two beside it now accept this one refusal, after 400 ms. Every command must still be answered, and the count of keys must fit the answers. Without the detector they accept none, as before.
+The choice was between this refusal and the late write, and the refusal stays. Under the detector only, that test and the two beside it now accept this one refusal, after 400 ms. Every command must still be answered. Without the detector they fail on it, as before.
+A model that checked this saw that a needless refusal now passes under the detector, and so did a refused write that ran. For the latter, go-redis's test now numbers its values, and demands the last accepted one in each key.
 
 **Test.** TestUnreadRepliesDoNotHideAHalfCloseBehindAFullWindow fails without the fix.
