@@ -11,7 +11,7 @@ type Level uint8
 // A release can be a member of a cluster at any level from OldestLevel to NewestLevel.
 const (
 	OldestLevel Level = 8
-	NewestLevel Level = 10
+	NewestLevel Level = 11
 )
 
 // Each format is named here with the level that brought it. The core compares that with
