@@ -12,9 +12,6 @@ package lease
 import "time"
 
 const (
-	// Bound is how long a lease lasts unless it is renewed.
-	Bound = 400 * time.Millisecond
-
 	// Beat is how often the conditions for renewing are checked.
 	Beat = 50 * time.Millisecond
 

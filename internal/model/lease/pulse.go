@@ -5,7 +5,7 @@ import "time"
 const (
 	// A shorter wait for a beat is taken for load, and so is a shorter silence of all peers.
 	leastPause = 3 * Beat
-	leastCut   = Bound / 2
+	leastCut   = usualBound / 2
 
 	// firstRetransmission is somewhat more than TCP's first wait on a short link.
 	firstRetransmission = 300 * time.Millisecond

@@ -1,0 +1,23 @@
+package lease
+
+import "time"
+
+// Bound is how long a lease lasts unless it is renewed. It never changes while a process runs.
+var Bound = linkedBound()
+
+const usualBound = 400 * time.Millisecond
+
+// testBound is set with the linker's -X in the binary for tests whose subject is not time, so that a stall
+// of their machine makes no write late. A release has no such switch: it would weaken a promise.
+var testBound string
+
+func linkedBound() time.Duration {
+	if testBound == "" {
+		return usualBound
+	}
+	bound, err := time.ParseDuration(testBound)
+	if err != nil {
+		panic(err)
+	}
+	return bound
+}
