@@ -114,6 +114,9 @@ func (t *Transport) receive(c *conn) error {
 	in := &inbound{conn: c, handler: t.self.Load().handler, frames: frameReader{limit: MaxFrame}, ended: make(chan error, 1), done: make(chan struct{})}
 	in.input, in.task = bufio.NewReaderSize(in, readBuffer), reactor.Shared().NewTask(stageOf(from.lane, reactor.Receive), in.run)
 	defer t.takeOver(from, in)()
+	if from.lane == Control {
+		t.peerIsBack(from.node)
+	}
 	c.tcp.SetReader(in.task)
 
 	err := <-in.ended

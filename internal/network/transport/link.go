@@ -59,6 +59,9 @@ type link struct {
 	delivered    int64              // of taken, as of the last excuseTick
 	header       [headerSize]byte   // here so that it is not allocated for each frame
 	stopDialling context.CancelFunc // nil unless dialling
+	dialling     context.Context    // that stopDialling ends
+	holding      bool               // see dialNow
+	held         []byte             // whole frames, for the next connection
 	retryAfter   time.Duration      // the last wait after a failed dial
 	timedDial    time.Time          // when the dial began that gave tripTicks
 	closed       bool
@@ -96,7 +99,12 @@ func (l *link) send(parts [][]byte) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.idle.Store(0)
-	if l.closed || len(l.queue) >= queueLimit[l.lane] || l.stalled() {
+	if l.stalled() {
+		l.hold(h, parts)
+		return
+	}
+	l.held = nil // they must not follow a later frame
+	if l.closed || len(l.queue) >= queueLimit[l.lane] {
 		return
 	}
 	l.silence.CompareAndSwap(0, 1)
@@ -200,9 +208,13 @@ func (l *link) listen(out *outbound) {
 		if _, err := out.Read(beats); err != nil {
 			break
 		}
+		wasSilent := l.silent()
 		l.silence.Store(0)
 		l.excused.Store(0)
 		l.idle.Store(0)
+		if wasSilent && l.lane == Control {
+			l.t.peerIsBack(l.to)
+		}
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -113,16 +113,20 @@ func (l *link) needsConn() bool {
 
 func (l *link) startDialling() {
 	if l.stopDialling == nil {
-		var ctx context.Context
-		ctx, l.stopDialling = context.WithCancel(l.t.ctx)
+		ctx, stop := context.WithCancel(l.t.ctx)
+		l.dialling, l.stopDialling = ctx, stop
 		l.t.wg.Go(func() { l.redial(ctx) })
 	}
 }
 
 // redial dials for as long as the link needs a connection.
 func (l *link) redial(ctx context.Context) {
+	var reached atomic.Bool // by a dial since the last long one began
+	if l.lane == Control {
+		l.t.wg.Go(func() { l.probe(ctx, &reached) })
+	}
 	for l.keepDialling() {
-		var reached atomic.Bool
+		reached.Store(false)
 		ended, failed := make(chan bool, 1), false
 		l.t.wg.Go(func() { ended <- !l.dialOnce(ctx, func() { reached.Store(true) }) })
 		select {
@@ -133,6 +137,7 @@ func (l *link) redial(ctx context.Context) {
 			}
 		}
 		if failed {
+			reached.Store(true) // a refusal is an answer too
 			time.Sleep(l.backOff())
 		}
 	}
@@ -191,6 +196,9 @@ func (l *link) dialOnce(ctx context.Context, reached func()) (ok bool) {
 		return false
 	}
 	l.adopt(c)
+	if l.lane == Control {
+		l.t.wg.Go(func() { l.t.peerIsBack(l.to) })
+	}
 	return true
 }
 
@@ -203,6 +211,7 @@ func (l *link) adopt(c *conn) {
 		l.giveUp()
 		time.AfterFunc(linger, func() { old.Close() })
 	}
+	l.queue, l.taken, l.held = append(l.queue, l.held...), l.taken+uint64(len(l.held)), nil
 	c.tcp.path.Store(l.path)
 	out := &outbound{conn: c}
 	out.flusher = reactor.Shared().NewTask(stageOf(l.lane, reactor.Send), func() { l.flush(out) })
