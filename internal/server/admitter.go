@@ -16,7 +16,7 @@ type admitter struct {
 	surveys     *surveyor
 	callers     *recentCallers
 	noteAddress func(listed cluster.Node, peer string) // see [recordKeeper.noteAddress]
-	enrolments  enrolments
+	enrolments  editQueue
 }
 
 // join answers an application. A member needs no placement group to be heard, since that may be waiting for it.
@@ -64,7 +64,8 @@ func (ad *admitter) relist(ctx context.Context, n cluster.Node) error {
 		}
 		return placement.Enrol(m, n)
 	}
-	return ad.enrolments.submit(ctx, func(*cluster.Map) mapChange { return change })
+	_, err := ad.enrolments.submit(ctx, func(*cluster.Map) mapChange { return change })
+	return err
 }
 
 func (ad *admitter) refuseTwin(listed cluster.Node) admission {

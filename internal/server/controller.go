@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -117,12 +118,13 @@ func (c *controller) round(ctx context.Context) error {
 		return err
 	}
 	c.mover.collect() // first, so that the reports are later than these outcomes
-	reports := c.poller.poll(ctx).reports
+	found := c.poller.poll(ctx)
+	c.poller.request.Unanswering = slices.Collect(maps.Keys(found.failures))
 	a, err := c.placement.load(ctx)
 	if err != nil {
 		return err
 	}
-	v := placement.See(a.m, reports)
+	v := placement.See(a.m, found.reports)
 	m := placement.Observe(a.m, v)
 	var steps []placement.Step
 	if !m.Paused {

@@ -12,29 +12,30 @@ import (
 // A mapChange returns what it makes of a map, which it must not modify.
 type mapChange = func(*cluster.Map) (*cluster.Map, error)
 
-// An enrolment changes one node's listing, in two stages. The first is given the map as it was read, and may
-// make calls. The change that it returns is given that map with the enrolments before it. Both may be repeated.
-type enrolment func(read *cluster.Map) mapChange
+// A stagedEdit changes the map in two stages. The first is given the map as it was read, and may
+// make calls. The change that it returns is given that map with the edits before it. Both may be repeated.
+type stagedEdit func(read *cluster.Map) mapChange
 
-// enrolments commits all the enrolments that wait in one map. If each had a map of its own,
-// every node would be sent as many maps as there are applicants, and the edits would conflict.
-type enrolments struct {
+// An editQueue commits all the edits that wait, such as admissions or orders to move, in one map. If each
+// had a map of its own, every node would be sent as many maps as there are edits, and they would conflict.
+type editQueue struct {
 	edit func(context.Context, mapChange) (*placementState, error) // see [placementGroup.edit]
 
 	mu      sync.Mutex
-	waiting []*applicant
+	waiting []*queuedEdit
 	running bool
 }
 
-type applicant struct {
-	ctx   context.Context
-	enrol enrolment
-	done  chan error
+type queuedEdit struct {
+	ctx     context.Context
+	prepare stagedEdit
+	done    chan error
+	edited  *placementState // set before done
 }
 
-// submit returns once e is committed, or has failed. One that fails does not affect the others.
-func (q *enrolments) submit(ctx context.Context, e enrolment) error {
-	a := &applicant{ctx, e, make(chan error, 1)}
+// submit returns once e is committed, with the placement state that was edited. An edit that fails does not affect the others.
+func (q *editQueue) submit(ctx context.Context, e stagedEdit) (*placementState, error) {
+	a := &queuedEdit{ctx: ctx, prepare: e, done: make(chan error, 1)}
 	q.mu.Lock()
 	q.waiting = append(q.waiting, a)
 	if !q.running {
@@ -44,13 +45,13 @@ func (q *enrolments) submit(ctx context.Context, e enrolment) error {
 	q.mu.Unlock()
 	select {
 	case err := <-a.done:
-		return err
+		return a.edited, err
 	case <-ctx.Done():
-		return ctx.Err()
+		return nil, ctx.Err()
 	}
 }
 
-func (q *enrolments) run() {
+func (q *editQueue) run() {
 	for batch := q.take(); len(batch) > 0; batch = q.take() {
 		if a := q.commit(batch); a != nil {
 			time.Sleep(busyInterval(a.m)) // maps spread no faster
@@ -58,18 +59,18 @@ func (q *enrolments) run() {
 	}
 }
 
-func (q *enrolments) take() (batch []*applicant) {
+func (q *editQueue) take() (batch []*queuedEdit) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	batch, q.waiting, q.running = q.waiting, nil, len(q.waiting) > 0
 	return batch
 }
 
-// commit answers each applicant. It returns the placement state that it has edited, if any.
-func (q *enrolments) commit(batch []*applicant) *placementState {
+// commit answers each edit. It returns the placement state that it has edited, if any.
+func (q *editQueue) commit(batch []*queuedEdit) *placementState {
 	errs := make([]error, len(batch))
 	edited, err := q.edit(context.Background(), func(m *cluster.Map) (*cluster.Map, error) {
-		changes, _ := each(batch, func(a *applicant) (mapChange, error) { return a.enrol(m), nil })
+		changes, _ := each(batch, func(a *queuedEdit) (mapChange, error) { return a.prepare(m), nil })
 		for i, change := range changes {
 			changed, err := change(m)
 			errs[i] = cmp.Or(batch[i].ctx.Err(), err)
@@ -80,6 +81,7 @@ func (q *enrolments) commit(batch []*applicant) *placementState {
 		return m, nil
 	})
 	for i, a := range batch {
+		a.edited = edited
 		a.done <- cmp.Or(err, errs[i])
 	}
 	return edited

@@ -16,7 +16,7 @@ import (
 func TestEnrolmentsShareAMapAndFailAlone(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		stored, edits := new(cluster.Map), 0
-		q := enrolments{edit: func(_ context.Context, change mapChange) (a *placementState, err error) {
+		q := editQueue{edit: func(_ context.Context, change mapChange) (a *placementState, err error) {
 			a, edits = &placementState{m: stored}, edits+1
 			stored, err = change(stored)
 			return a, err
@@ -32,7 +32,8 @@ func TestEnrolmentsShareAMapAndFailAlone(t *testing.T) {
 				}
 				return placement.Enrol(m, cluster.Node{Name: name})
 			}
-			return none{}, q.submit(t.Context(), func(*cluster.Map) mapChange { return change })
+			_, err := q.submit(t.Context(), func(*cluster.Map) mapChange { return change })
+			return none{}, err
 		})
 		time.Sleep(time.Minute)
 		if errs[0] != errBad || errors.Join(errs[1:]...) != nil || len(stored.Nodes) != 100 || edits > 2 {

@@ -56,13 +56,15 @@ type mapEditor struct {
 	calls     *caller
 	surveys   *surveyor
 	placement *placementGroup
+	orders    editQueue
 }
 
 // intend stores what decide makes of the map, and lists the moves that this starts.
 // It also lists those under way already whose group is of concern.
-func (e *mapEditor) intend(ctx context.Context, o Order, decide decision, concern func(*cluster.Map, *cluster.Group) bool) (plan Plan, err error) {
-	reports := e.surveys.settledSurvey(ctx).reports
-	a, err := e.placement.edit(ctx, func(was *cluster.Map) (*cluster.Map, error) {
+func (e *mapEditor) intend(ctx context.Context, o Order, decide decision, concern func(*cluster.Map, *cluster.Group) bool) (Plan, error) {
+	var plan Plan
+	reports := e.surveys.promptSurvey(ctx).reports
+	change := func(was *cluster.Map) (*cluster.Map, error) {
 		v := placement.See(was, reports)
 		m, err := decide(placement.Observe(was, v), v)
 		if err != nil {
@@ -80,16 +82,18 @@ func (e *mapEditor) intend(ctx context.Context, o Order, decide decision, concer
 			return nil, errors.New("placement is paused; run 'verdict pause --undo' first")
 		}
 		return m, nil
-	})
-	if err == nil {
-		plan.Cursor = a.changeLog.Closed
-		for _, x := range a.m.Placement.Members.List {
-			if n, ok := a.m.Node(x.Node); ok {
-				plan.Addrs = append(plan.Addrs, n.Addr)
-			}
+	}
+	a, err := e.orders.submit(ctx, func(*cluster.Map) mapChange { return change })
+	if err != nil {
+		return Plan{}, err
+	}
+	plan.Cursor = a.changeLog.Closed
+	for _, x := range a.m.Placement.Members.List {
+		if n, ok := a.m.Node(x.Node); ok {
+			plan.Addrs = append(plan.Addrs, n.Addr)
 		}
 	}
-	return plan, err
+	return plan, nil
 }
 
 func (e *mapEditor) drain(ctx context.Context, o Order) (Plan, error) {

@@ -159,8 +159,8 @@ func (pg *placementGroup) edit(ctx context.Context, change func(*cluster.Map) (*
 		} else if !errors.Is(err, errNotStored) {
 			return nil, err
 		}
-		// Each attempt sends a whole map, and only one of those that are made together can succeed.
-		sleep.For(ctx, rand.N(time.Duration(conflicts)*busyInterval(m)))
+		// Each attempt sends a whole map, and only one of those that are made together can succeed. Each node makes one at a time.
+		sleep.For(ctx, rand.N(time.Duration(conflicts*len(a.m.Nodes))*time.Millisecond))
 	}
 }
 
@@ -169,7 +169,7 @@ func (pg *placementGroup) announce(ctx context.Context, version uint64) {
 	if a, err := pg.load(ctx); err == nil {
 		known, _ := pg.node.Map()
 		if controller, ok := a.m.Node(known.Placement.Leader); ok {
-			pg.maps.sendMap(ctx, pg.callee(controller), version)
+			go pg.maps.sendMap(context.WithoutCancel(ctx), pg.callee(controller), version)
 		}
 	}
 }

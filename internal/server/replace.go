@@ -45,7 +45,7 @@ func (ad *admitter) admitEmpty(ctx context.Context, app application) (admission,
 			return admission{Wait: err.Error()}, nil
 		}
 	}
-	err := ad.enrolments.submit(ctx, func(read *cluster.Map) mapChange {
+	_, err := ad.enrolments.submit(ctx, func(read *cluster.Map) mapChange {
 		// A late application, from a process that has stopped, must not end the folder that runs now.
 		runs := replaces(read, n) && ad.runsAsListed(ctx, n)
 		return func(m *cluster.Map) (*cluster.Map, error) {

@@ -30,6 +30,8 @@ type reportRequest struct {
 
 	Leaders map[cluster.GroupID]cluster.Group `json:"leaders,omitempty"` // from a controller: the groups with new leaders
 
+	Unanswering []cluster.NodeID `json:"unanswering,omitempty"` // from a controller: the nodes that gave no report in its last round
+
 	hints hints // from which Successors and Leaders are chosen for each node
 }
 
@@ -46,11 +48,14 @@ type reporter struct {
 	rates   workRates
 	callers recentCallers
 	polled  atomic.Bool // by a controller, since [newsSeeker.stayCurrent] last looked
+
+	unanswering atomic.Pointer[[]cluster.NodeID] // as a controller last said; a node without replicas has no neighbour to miss it
 }
 
 func (rp *reporter) report(_ context.Context, req reportRequest) (report, error) {
 	if req.Controller {
 		rp.polled.Store(true)
+		rp.unanswering.Store(&req.Unanswering)
 	}
 	if req.From != nil && validName.MatchString(req.From.Name) {
 		rp.callers.note(*req.From)

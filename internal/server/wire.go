@@ -45,13 +45,13 @@ func (s *server) wireMember() {
 	s.recovery = recovery.NewParticipant(s.self, s.node, s.store, keeper, calls, s.log)
 	s.reporter = reporter{identity: me, node: s.node, store: s.store, recovery: s.recovery, frozen: &s.frozen, traffic: s.api.Traffic, started: s.started}
 	s.maps = mapExchange{identity: me, calls: calls, recent: &keeper.recent, adopt: keeper.adopt}
-	s.surveys = surveyor{identity: me, calls: calls, maps: &s.maps}
+	s.surveys = surveyor{identity: me, calls: calls, maps: &s.maps, unanswering: &s.reporter.unanswering}
 	s.placement = placementGroup{identity: me, maps: &s.maps, node: s.node}
 	s.changer = memberChanger{identity: me, calls: calls, node: s.node}
 	s.seeker = newsSeeker{identity: me, calls: calls, maps: &s.maps, node: s.node, polled: &s.reporter.polled, forgetMoves: keeper.forgetMoves, fail: s.fail}
 	s.admitter = admitter{
 		identity: me, calls: calls, maps: &s.maps, surveys: &s.surveys,
-		callers: &s.reporter.callers, noteAddress: keeper.noteAddress, enrolments: enrolments{edit: s.placement.edit},
+		callers: &s.reporter.callers, noteAddress: keeper.noteAddress, enrolments: editQueue{edit: s.placement.edit},
 	}
 	s.backups = backupSource{identity: me, calls: calls, node: s.node, store: s.store, frozen: &s.frozen}
 	s.recoverer = recoverer{
@@ -60,7 +60,7 @@ func (s *server) wireMember() {
 	}
 	s.outages = outageLogger{identity: me, surveys: &s.surveys, node: s.node}
 	s.inspector = inspector{identity: me, calls: calls, surveys: &s.surveys}
-	s.editor = mapEditor{identity: me, calls: calls, surveys: &s.surveys, placement: &s.placement}
+	s.editor = mapEditor{identity: me, calls: calls, surveys: &s.surveys, placement: &s.placement, orders: editQueue{edit: s.placement.edit}}
 	s.controller = controlAccess{
 		identity: me, calls: calls, surveys: &s.surveys, placement: &s.placement, changer: &s.changer,
 		frozen: &s.frozen, nodesMap: s.node.Map, adoptSettings: s.editor.adoptSettings, news: keeper.news,

@@ -53,7 +53,7 @@ func (v View) replicaWeights(groups int) []float64 {
 	work, bytes := make([]float64, groups), make([]float64, groups)
 	for g := range groups {
 		seen := v.Group(cluster.GroupID(g))
-		work[g], bytes[g] = seen.rate, float64(seen.Lead.Bytes)
+		work[g], bytes[g] = seen.rate, float64(seen.bytes)
 	}
 	weights, _ := weigh(groups, measure{work, idleRate}, measure{bytes, fewBytes})
 	return weights

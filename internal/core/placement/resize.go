@@ -23,10 +23,10 @@ func Resize(m *cluster.Map, v View, replicas int, mayCrowd bool) (*cluster.Map, 
 	case replicas < leastResizable || replicas > cluster.MaxReplicas:
 		return nil, fmt.Errorf("replicas can be set from %d to %d, not to %d", leastResizable, cluster.MaxReplicas, replicas)
 	}
-	d := newDraft(m, v)
+	d, stuck := newDraft(m, v), stuckGroups(m, v)
 	d.Replicas = replicas
 	for _, g := range d.GroupIDs() {
-		if err := checkLed(v, g); err != nil {
+		if err := stuck.check(g); err != nil {
 			return nil, err
 		}
 		for len(d.Group(g).Intended) < replicas {
@@ -37,7 +37,7 @@ func Resize(m *cluster.Map, v View, replicas int, mayCrowd bool) (*cluster.Map, 
 			d.swap(g, 0, to)
 		}
 		for len(d.Group(g).Intended) > replicas {
-			d.swap(g, d.leastNeeded(g, v.Group(g)), 0)
+			d.swap(g, d.leastNeeded(g, v), 0)
 		}
 		if zones := neededZones(m, d.Group(g).Intended); !mayCrowd && len(zones) > 0 && len(neededZones(m, m.Group(g).Intended)) == 0 {
 			return nil, fmt.Errorf("with %d replicas, %s would no longer survive the loss of zone %q; start a node in another zone first, or allow it with --crowd-zones", replicas, GroupName(g), zones[0])
@@ -47,9 +47,10 @@ func Resize(m *cluster.Map, v View, replicas int, mayCrowd bool) (*cluster.Map, 
 }
 
 // leastNeeded returns the node that g should leave first: of its fullest zone, not healthy, and with the most load.
-func (d *draft) leastNeeded(g cluster.GroupID, seen *GroupView) cluster.NodeID {
+func (d *draft) leastNeeded(g cluster.GroupID, v View) cluster.NodeID {
+	seen := v.Group(g)
 	rank := func(n cluster.NodeID) []float64 {
-		if seen.Healthy(n) {
+		if seen.Healthy(n) || seen.Leader == 0 && v.Fit(n) {
 			return []float64{float64(d.crowding(g, n, n)), 0, d.load[n]}
 		}
 		return []float64{float64(d.crowding(g, n, n)), 1, d.load[n]}

@@ -51,17 +51,17 @@ func hasRoom(m *cluster.Map, v View, node cluster.NodeID, g cluster.GroupID) boo
 	}
 	for _, other := range m.GroupIDs() {
 		if v.learns(node, other) {
-			free -= v.Group(other).Lead.Bytes
+			free -= v.Group(other).bytes
 		}
 	}
 	for other := range g {
 		_, member := v.Group(other).Members.On(node)
-		size := v.Group(other).Lead.Bytes
+		size := v.Group(other).bytes
 		if !member && size <= free && slices.Contains(m.Group(other).Intended, node) {
 			free -= size
 		}
 	}
-	return v.Group(g).Lead.Bytes <= free
+	return v.Group(g).bytes <= free
 }
 
 func (v View) learns(node cluster.NodeID, g cluster.GroupID) bool {
