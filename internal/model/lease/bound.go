@@ -7,17 +7,13 @@ var Bound = linkedBound()
 
 const usualBound = 400 * time.Millisecond
 
-// testBound is set with the linker's -X in the binary for tests whose subject is not time, so that a stall
+// forUntimedTests is set with the linker's -X in the binary for tests whose subject is not time, so that a stall
 // of their machine makes no write late. A release has no such switch: it would weaken a promise.
-var testBound string
+var forUntimedTests string
 
 func linkedBound() time.Duration {
-	if testBound == "" {
-		return usualBound
+	if forUntimedTests != "" {
+		return 10 * time.Second
 	}
-	bound, err := time.ParseDuration(testBound)
-	if err != nil {
-		panic(err)
-	}
-	return bound
+	return usualBound
 }
