@@ -30,7 +30,7 @@ const smallTableWhenFull = 1 << 15
 // that further elections neither end the hold nor begin it again.
 //
 //  1. The floor is held for twice as long as the group has lately not served, up to a limit. Only service counts towards that.
-//  2. A replica that has just started assumes the longest outage.
+//  2. A replica that has just started assumes the longest outage. One whole hold of unbroken service ends any.
 //  3. If outages keep coming, the floor moves to where it was due one whole hold earlier. That bounds the table.
 //     A restart is one more outage, so the count towards that is kept on disk.
 //  4. A new group has no floor to hold. Its first is the one that was due when it began to wait for a leader.
@@ -41,6 +41,7 @@ type FloorHold struct {
 	w *world.World
 
 	left  time.Duration // of service, until the floor is free
+	calm  time.Duration // of service, since the last outage
 	saved disk.FloorHold
 
 	founded time.Duration // the monotonic time since which this replica, or one that it has heard, has known the group
@@ -83,9 +84,13 @@ func (h *FloorHold) Watch(p Progress, state *kv.State) {
 	}
 	lost := max(now.Elapsed-h.looked.Elapsed-served, 0)
 	h.looked, h.left, h.saved.Served = now, min(h.left+2*lost-served, h.fitHold(longestFloorHold)), h.saved.Served+served
+	h.calm += served
+	if served == 0 && lost > 0 {
+		h.calm = 0
+	}
 
 	switch {
-	case h.left <= 0:
+	case h.left <= 0 || h.calm >= h.wholeHold(state):
 		h.left, h.saved = 0, disk.FloorHold{}
 	case h.saved.Served >= h.wholeHold(state):
 		h.saved = disk.FloorHold{Limit: h.saved.Next, Next: state.Time() - h.w.Retention.Milliseconds()}

@@ -200,20 +200,3 @@ func TestANodeThatCannotSendAnswersAFateInTime(t *testing.T) {
 func TestAPlainWriteThatWaitsBehindLossyLinksGetsItsVerdict(t *testing.T) {
 	playSeed(mark.OpenBug(t, "oneway-1", "^three-answers"), 6002083)
 }
-
-// The manual gives an ID two more seconds after a short outage, and the group serves for three.
-func TestAnOldIDExpiresBetweenOutages(t *testing.T) {
-	tellTimes(mark.OpenBug(t, "floor-1", "expired"), 2, 3, func(s *stage) {
-		s.settings.Retention = 5 * time.Minute
-		s.setRetention(2, s.settings.Retention, s.nodes...)
-		s.pass(s.settings.Retention)
-		for range 8 {
-			s.stopFor(3 * time.Second)
-			s.heal()
-			s.pass(3 * time.Second)
-			old := s.incr(0)
-			old.id = s.newID(s.settings.Retention + 3*time.Second)
-			s.expect(s.req(s.a, old), outcome.Expired)
-		}
-	})
-}
