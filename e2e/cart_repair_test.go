@@ -207,6 +207,31 @@ func expectTorn(c *conn, carts ...tornCart) {
 	}
 }
 
+// A gateway stalls before its first lock. Another sells the cart, and its shows are deleted.
+func TestAStalledGatewayDoesNotCallASoldCartVoid(t *testing.T) {
+	t.Parallel()
+	c := dial(t, operate(t, local.Config{Nodes: 1, Groups: 4}).Node("n1").Addr)
+	for _, name := range []string{"recorded", "unrecorded"} {
+		cart := tornCart{name: name}
+		first, pool, last := cart.keys()
+		servedTogether(c, [][]any{{"SET", first, name}, {"RESERVE", pool, name, 2, "PX", 600000, "LIMIT", 3}, {"SET", last, name}})
+		stalled := cartSteps(c, [][]any{cart.opening()})[0].([]any)
+		if result := endCarts(c, [][]any{cart.opening()})[name]; result != "sold" {
+			t.Fatalf("the other gateway got %v", result)
+		}
+		tags, _ := cart.parts()
+		for i, key := range []string{first, pool, last} {
+			same(t, c.served("DEL", key, tags[i]+"/cart:"+name, "verdict/cart:"+name+":"+tags[i]), any(int64(3)))
+		}
+		if name == "unrecorded" {
+			c.served("DEL", "{carts:3}:order:"+name)
+		}
+		if result := endCarts(c, [][]any{stalled})[name]; result != "pending" && !isError(result, "TORN") {
+			t.Errorf("the sold cart %q is called %v", name, result)
+		}
+	}
+}
+
 // After a lossy recovery, the gateways may call before the repair has run.
 func TestARepeatedCallHasNoResultForATornCart(t *testing.T) {
 	t.Parallel()
