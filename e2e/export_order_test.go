@@ -3,6 +3,7 @@ package e2e
 import (
 	"encoding/json"
 	"fmt"
+	"os"
 	"os/exec"
 	"strings"
 	"testing"
@@ -13,6 +14,12 @@ import (
 
 // A full pipe holds the listing up while every seat changes twice.
 func TestAnExportPrintsNoChangeThatIsOlderThanTheListing(t *testing.T) {
+	t.Parallel()
+	t.Run("in one run", func(t *testing.T) { testExportAfterAListing(t, false) })
+	t.Run("after a restart", func(t *testing.T) { testExportAfterAListing(t, true) })
+}
+
+func testExportAfterAListing(t *testing.T, restart bool) {
 	t.Parallel()
 	c := startCluster(t, local.Config{Nodes: 1, Groups: 1})
 	ctx, gateway := bounded(t), dialClient(t, c, client.Options{})
@@ -30,14 +37,20 @@ func TestAnExportPrintsNoChangeThatIsOlderThanTheListing(t *testing.T) {
 		}
 	}
 	setAll("free")
-	export := exec.CommandContext(ctx, binary(t), "changes", "--addr", c.Addrs()[0], "--cursor-file", t.TempDir()+"/cursor")
-	pipe, err := export.StdoutPipe()
-	must(t, err)
-	must(t, export.Start())
-	defer export.Wait()
-	defer export.Process.Kill()
-
-	lines, versions := json.NewDecoder(pipe), map[string]uint64{}
+	cursorFile := t.TempDir() + "/cursor"
+	start := func() (*exec.Cmd, *json.Decoder) {
+		export := exec.CommandContext(ctx, binary(t), "changes", "--addr", c.Addrs()[0], "--cursor-file", cursorFile)
+		pipe, err := export.StdoutPipe()
+		must(t, err)
+		must(t, export.Start())
+		t.Cleanup(func() {
+			export.Process.Kill()
+			export.Wait()
+		})
+		return export, json.NewDecoder(pipe)
+	}
+	export, lines := start()
+	versions := map[string]uint64{}
 	readUntil := func(kind, keyPrefix string) {
 		for {
 			var line struct {
@@ -58,6 +71,14 @@ func TestAnExportPrintsNoChangeThatIsOlderThanTheListing(t *testing.T) {
 	setAll("held")
 	setAll("sold")
 	readUntil("listed", "")
+	if restart { // the pipe holds it up again, with most of the changes still to come
+		must(t, export.Process.Signal(os.Interrupt))
+		for lines.More() {
+			readUntil("set", "seat")
+		}
+		must(t, export.Wait())
+		_, lines = start()
+	}
 	must(t, gateway.Set(ctx, "end", "", 0).Err)
 	readUntil("set", "end")
 }

@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -87,6 +89,37 @@ type exportState struct {
 	Match   string   `json:"match"`
 	Cursors []string `json:"cursors"`           // by group; empty until the group has been listed
 	Running bool     `json:"running,omitempty"` // or it has failed, perhaps within a line
+
+	Listed map[int]*listedAhead `json:"listed,omitempty"` // by group, until its cursor has passed them
+}
+
+// listedAhead has the versions that a listing has printed, and that may be ahead of its cursor. It is never changed once shared.
+type listedAhead struct {
+	Versions map[string]uint64 `json:"versions"` // by key, in hexadecimal since JSON holds only text
+	Highest  uint64            `json:"highest"`
+}
+
+func (l *listedAhead) add(c client.Change) {
+	l.Versions[hex.EncodeToString([]byte(c.Key))], l.Highest = c.Version, max(l.Highest, c.Version)
+}
+
+// outdates reports whether the listing has a later version of c's key.
+func (l *listedAhead) outdates(c client.Change) bool {
+	return l != nil && c.Version < l.Versions[hex.EncodeToString([]byte(c.Key))]
+}
+
+// after returns l, or nil if changes reach past all of it. A group's versions rise along its log.
+func (l *listedAhead) after(changes []client.Change) *listedAhead {
+	if l == nil || len(l.Versions) == 0 || slices.ContainsFunc(changes, func(c client.Change) bool { return c.Version >= l.Highest }) {
+		return nil
+	}
+	return l
+}
+
+// A place says where a group's export goes on. Without a cursor, it says nothing.
+type place struct {
+	cursor string
+	listed *listedAhead
 }
 
 const saveCursorsEvery = 200 * time.Millisecond
@@ -106,7 +139,7 @@ func (e *exporter) run(ctx context.Context, out io.Writer) error {
 		return fmt.Errorf("--cursor-file %s: %w", e.path, err)
 	}
 	e.out = newLineOutput(out, e.state.Running)
-	saved := slices.Clone(e.state.Cursors)
+	saved := e.copyState()
 	if err := e.save(saved, true); err != nil {
 		return err
 	}
@@ -114,8 +147,9 @@ func (e *exporter) run(ctx context.Context, out io.Writer) error {
 	defer stop(nil)
 	var groups sync.WaitGroup
 	defer groups.Wait()
-	for g, cursor := range saved {
-		groups.Go(func() { stop(e.follow(running, g, cursor)) })
+	for g, cursor := range saved.Cursors {
+		from := place{cursor, saved.Listed[g]}
+		groups.Go(func() { stop(e.follow(running, g, from)) })
 	}
 	for running.Err() == nil {
 		select {
@@ -123,26 +157,31 @@ func (e *exporter) run(ctx context.Context, out io.Writer) error {
 			groups.Wait()
 		case <-time.After(saveCursorsEvery):
 		}
-		e.mu.Lock()
-		cursors := slices.Clone(e.state.Cursors)
-		e.mu.Unlock()
-		if slices.Equal(cursors, saved) {
+		state := e.copyState()
+		if slices.Equal(state.Cursors, saved.Cursors) {
 			continue
 		}
-		if err := e.save(cursors, true); err != nil {
+		if err := e.save(state, true); err != nil {
 			stop(err)
 			return err
 		}
-		saved = cursors
+		saved = state
 	}
 	if ctx.Err() != nil {
 		groups.Wait()
-		return e.save(e.state.Cursors, e.out.repeatFirst)
+		return e.save(e.state, e.out.repeatFirst)
 	}
 	return context.Cause(running)
 }
 
+func (e *exporter) copyState() exportState {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return exportState{Match: e.state.Match, Cursors: slices.Clone(e.state.Cursors), Listed: maps.Clone(e.state.Listed)}
+}
+
 func (e *exporter) load() error {
+	e.state.Listed = map[int]*listedAhead{}
 	e.state.Cursors = make([]string, e.client.Load().Groups())
 	text, err := textfile.Read(e.path)
 	if errors.Is(err, os.ErrNotExist) || err == nil && len(bytes.TrimSpace(text)) == 0 {
@@ -160,18 +199,20 @@ func (e *exporter) load() error {
 	case len(old.Cursors) != len(e.state.Cursors):
 		return fmt.Errorf("it is of a cluster with %d groups, and this one has %d; give another file", len(old.Cursors), len(e.state.Cursors))
 	}
-	e.state = old
+	e.state.Cursors, e.state.Running = old.Cursors, old.Running
+	maps.Copy(e.state.Listed, old.Listed)
 	return nil
 }
 
 // save replaces the cursor file. If a power cut undoes that, lines are only repeated.
-func (e *exporter) save(cursors []string, running bool) error {
+func (e *exporter) save(state exportState, running bool) error {
+	state.Running = running
 	if err := e.out.sync(); err != nil {
 		return err
 	}
 	f, err := os.Create(filepath.Clean(e.path) + ".new")
 	if err == nil {
-		err = errors.Join(printJSON(f, exportState{e.state.Match, cursors, running}), f.Sync(), f.Close())
+		err = errors.Join(printJSON(f, state), f.Sync(), f.Close())
 	}
 	if err == nil {
 		err = os.Rename(f.Name(), e.path)
@@ -208,28 +249,28 @@ func (e *exporter) connect(ctx context.Context) error {
 }
 
 // follow prints one group's changes, and returns why it has stopped.
-func (e *exporter) follow(ctx context.Context, g int, cursor string) (err error) {
+func (e *exporter) follow(ctx context.Context, g int, at place) (err error) {
 	scope := e.client.Load().WholeGroup(g)
-	var ahead map[string]uint64
-	outdated := func(c client.Change) bool { return c.Version < ahead[c.Key] }
 	for ctx.Err() == nil {
-		if cursor == "" {
-			cursor, ahead, err = e.list(ctx, g, scope)
+		if at.cursor == "" {
+			at, err = e.list(ctx, g, scope)
 			if errors.Is(err, client.ErrClosed) {
 				continue
 			} else if err != nil {
 				return err
 			}
 		}
-		for page, failure := range e.client.Load().Changes(ctx, scope, cursor) {
+		for page, failure := range e.client.Load().Changes(ctx, scope, at.cursor) {
 			switch {
 			case errors.Is(failure, client.ErrClosed): // connect has made another
 			case errors.Is(failure, client.ErrTrimmed):
-				cursor, err = "", e.print(g, "", client.Change{Kind: "trimmed"})
+				at, err = place{}, e.print(g, place{}, client.Change{Kind: "trimmed"})
 			case failure != nil:
 				err = e.endure(ctx, g, failure)
 			default:
-				cursor, err = page.Cursor, e.print(g, page.Cursor, slices.DeleteFunc(e.matching(page), outdated)...)
+				listed := at.listed
+				at = place{page.Cursor, listed.after(page.Changes)}
+				err = e.print(g, at, slices.DeleteFunc(e.matching(page), listed.outdates)...)
 			}
 			if err != nil {
 				return err
@@ -239,37 +280,36 @@ func (e *exporter) follow(ctx context.Context, g int, cursor string) (err error)
 	return ctx.Err()
 }
 
-// list prints one group's keys, and returns the cursor that goes with them. That is the first
-// page's, and later pages are newer. So it also returns the printed versions that may be ahead of the cursor.
-func (e *exporter) list(ctx context.Context, g int, scope client.Scope) (cursor string, ahead map[string]uint64, err error) {
-	if err := e.print(g, "", client.Change{Kind: "listing"}); err != nil {
-		return "", nil, err
+// list prints one group's keys, and returns the place that goes with them. Its cursor is the first page's, and later pages are newer.
+func (e *exporter) list(ctx context.Context, g int, scope client.Scope) (place, error) {
+	if err := e.print(g, place{}, client.Change{Kind: "listing"}); err != nil {
+		return place{}, err
 	}
-	ahead = map[string]uint64{}
+	at := place{listed: &listedAhead{Versions: map[string]uint64{}}}
 	var reached uint64 // a version that was given out before the cursor
 	for page, err := range e.client.Load().List(ctx, scope) {
 		if err != nil {
 			if err := e.endure(ctx, g, err); err != nil {
-				return "", nil, err
+				return place{}, err
 			}
 			continue
 		}
 		for _, c := range page.Changes {
-			if cursor == "" {
+			if at.cursor == "" {
 				reached = max(reached, c.Version)
-			} else if c.Version > reached {
-				ahead[strings.Clone(c.Key)] = c.Version
+			} else if c.Version > reached && api.Match([]byte(e.state.Match), []byte(c.Key)) {
+				at.listed.add(c)
 			}
 		}
-		cursor = page.Cursor
-		if err := e.print(g, "", e.matching(page)...); err != nil {
-			return "", nil, err
+		at.cursor = page.Cursor
+		if err := e.print(g, place{}, e.matching(page)...); err != nil {
+			return place{}, err
 		}
 	}
 	if ctx.Err() != nil { // the listing may have been cut short
-		return "", nil, ctx.Err()
+		return place{}, ctx.Err()
 	}
-	return cursor, ahead, e.print(g, cursor, client.Change{Kind: "listed"})
+	return at, e.print(g, at, client.Change{Kind: "listed"})
 }
 
 // endure reports a read that has failed, and returns an error if another try would fail too.
@@ -323,8 +363,8 @@ func textOrBytes(b []byte) (*string, []byte) {
 	return nil, b
 }
 
-// print writes changes, and then moves the group's cursor, unless that is empty.
-func (e *exporter) print(g int, cursor string, changes ...client.Change) error {
+// print writes changes, and then moves the group to a place.
+func (e *exporter) print(g int, to place, changes ...client.Change) error {
 	var lines bytes.Buffer
 	for _, c := range changes {
 		line := exportLine{Kind: c.Kind, Group: g, Version: c.Version}
@@ -343,8 +383,12 @@ func (e *exporter) print(g int, cursor string, changes ...client.Change) error {
 	if err := e.out.write(lines.Bytes()); err != nil {
 		return err
 	}
-	if cursor != "" {
-		e.state.Cursors[g] = cursor
+	if to.cursor == "" {
+		return nil
+	}
+	e.state.Cursors[g], e.state.Listed[g] = to.cursor, to.listed
+	if to.listed == nil {
+		delete(e.state.Listed, g)
 	}
 	return nil
 }

@@ -388,7 +388,8 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [fences-5. A restart overwrites a replica that had stopped](fences-5-a-restart-overwrote-a-stopped-replica.md)
 - [fences-6. A lossy recovery left a group on one voter](fences-6-a-recovery-left-one-voter.md)
 - [fetch-1. A replica's own snapshot takes the room of the one that it fetches](fetch-1-two-drafts-shared-one-room.md)
-- [floor-1. After restarts, an old ID stays valid for longer than the manual says](floor-1-old-ids-outlive-a-run-of-restarts.md) **open**
+- [floor-1. After restarts, an old ID stays valid for longer than the manual says](floor-1-old-ids-outlive-a-run-of-restarts.md)
+- [record7. Four leads: a sold cart was called void, and an export went back in time](record7-four-leads.md)
 - [front-1. With hiredis, Python sent back other bytes than it had read](front-1-hiredis-garbled-keys.md)
 - [front-2. Options in a URL overrode those that the packages force](front-2-the-url-overrode-forced-options.md)
 - [front-3. With the guide's settings, redis-py's transactions still repeated a write](front-3-redis-pys-watch-hid-a-commit.md)
