@@ -114,9 +114,9 @@ func resultOf(o client.Outcome) any {
 		return "OK"
 	case value.Integer:
 		return o.Result.N
-	case value.Bytes, value.Status:
+	case value.Bytes, value.Status, value.Double:
 		return string(o.Reply().Body)
-	case value.Array, value.Missing:
+	case value.Array, value.Map, value.Set, value.Missing:
 		return "executed"
 	}
 	return nil

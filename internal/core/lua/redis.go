@@ -103,10 +103,10 @@ func (t *thread) fromReply(v value.Value) any {
 		return false
 	case value.Integer:
 		return float64(v.N)
-	case value.Bytes:
+	case value.Bytes, value.Double:
 		t.allocate(len(v.Body))
 		return string(v.Body)
-	case value.Array:
+	case value.Array, value.Map, value.Set, value.Pairs:
 		tb := t.newTable(0)
 		for e := range v.Elements() {
 			t.allocate(3 * valueSize)

@@ -2,7 +2,7 @@
 //
 // A [Value] is a [Head] of fixed size, which is kept in the outcome's row, and for some kinds a body, which is stored beside it.
 //
-//	encoded value = code | varint n | body        the body of an Array = encoded value…
+//	encoded value = code | varint n | body        the body of an aggregate = encoded value…
 package value
 
 import (
@@ -55,6 +55,12 @@ const (
 	WrongType // an error: the key is of another type
 	Missing   // only at a client: the write was executed, and its reply could not be had
 
+	// From level 11. RESP2 shows the first three as flat arrays, and the last as a string.
+	Map    // keys and values in turn
+	Set    // elements in no order
+	Pairs  // likewise in turn, as members and their scores; RESP3 has an array for each pair
+	Double // the body is its text
+
 	kinds
 )
 
@@ -91,10 +97,13 @@ func ArrayOf(elements ...Value) Value {
 	return WithBody(Array, body)
 }
 
+// IsAggregate reports whether a Value of kind k has [Value.Elements].
+func (k Kind) IsAggregate() bool { return k == Array || k == Map || k == Set || k == Pairs }
+
 // BodySize returns the size of the body that goes with h.
 func (h Head) BodySize() int64 {
 	switch h.Kind {
-	case OldArray, Bytes, Array, Status, Error:
+	case OldArray, Bytes, Array, Status, Error, Map, Set, Pairs, Double:
 		return h.N
 	}
 	return 0
@@ -165,7 +174,7 @@ func Cut(b []byte) (v Value, rest []byte) {
 	return Value{h, rest[:size:size]}, rest[size:]
 }
 
-// Elements yields the elements of an Array. They point into its body.
+// Elements yields the elements of an aggregate. They point into its body.
 func (v Value) Elements() iter.Seq[Value] {
 	return func(yield func(Value) bool) {
 		for e, rest := Cut(v.Body); e.Kind != 0 && yield(e); {

@@ -92,6 +92,8 @@ func decodeReason(text []byte) outcome.Reason {
 // maxDepth bounds the nesting of the arrays in a write's reply.
 const maxDepth = 128
 
+var aggregates = [256]value.Kind{'*': value.Array, '%': value.Map, '~': value.Set}
+
 // decodeValue reads a write's reply, or an element of it at some depth. It may point into r.
 func decodeValue(r *resp.Reply, depth int) value.Value {
 	zeroWon := bytes.HasPrefix(*r, []byte(resp.MinusZero))
@@ -110,12 +112,14 @@ func decodeValue(r *resp.Reply, depth int) value.Value {
 		return value.BytesOf(t.Text)
 	case t.IsError():
 		return value.ErrorOf(string(t.Text))
-	case t.Kind == '*' && depth < maxDepth:
+	case t.Kind == ',':
+		return value.WithBody(value.Double, t.Text)
+	case aggregates[t.Kind] != 0 && depth < maxDepth:
 		var body []byte
 		for range t.N {
 			body = decodeValue(r, depth+1).Append(body)
 		}
-		return value.WithBody(value.Array, body)
+		return value.WithBody(aggregates[t.Kind], body)
 	default:
 		r.Skip(t)
 		return value.Of(value.Missing)

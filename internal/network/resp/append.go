@@ -77,6 +77,22 @@ func (v Version) AppendMap(dst []byte, n int) []byte {
 	return AppendArray(dst, 2*n)
 }
 
+// AppendSet starts a set of n elements.
+func (v Version) AppendSet(dst []byte, n int) []byte {
+	if v == V3 {
+		return appendLine(dst, '~', int64(n))
+	}
+	return AppendArray(dst, n)
+}
+
+// AppendDouble appends a number that is given as text.
+func (v Version) AppendDouble(dst, text []byte) []byte {
+	if v == V3 {
+		return append(append(append(dst, ','), text...), '\r', '\n')
+	}
+	return AppendBulk(dst, text)
+}
+
 // AppendText appends plain text that is meant to be shown as it is.
 func (v Version) AppendText(dst []byte, text string) []byte {
 	if v == V3 {

@@ -191,9 +191,16 @@ func appendValue(dst []byte, v resp.Version, reply value.Value) []byte {
 		return resp.AppendSimple(dst, oneLine.Replace(string(reply.Body)))
 	case value.OldArray:
 		return appendValue(dst, v, syntax.FromOldArray(reply.Body))
-	case value.Array:
-		dst = resp.AppendArray(dst, count(reply.Elements()))
+	case value.Double:
+		return v.AppendDouble(dst, reply.Body)
+	case value.Array, value.Map, value.Set, value.Pairs:
+		dst = startAggregate(dst, v, reply.Kind, count(reply.Elements()))
+		paired, first := reply.Kind == value.Pairs && v == resp.V3, true
 		for e := range reply.Elements() {
+			if paired && first {
+				dst = resp.AppendArray(dst, 2)
+			}
+			first = !first
 			if e.Failed() { // even in the node's own words, it does not speak for the whole write
 				dst = resp.AppendError(dst, shownError(e.Message()))
 			} else {
@@ -210,6 +217,18 @@ func appendValue(dst []byte, v resp.Version, reply value.Value) []byte {
 	return resp.AppendError(dst, reply.Message())
 }
 
+func startAggregate(dst []byte, v resp.Version, kind value.Kind, elements int) []byte {
+	switch {
+	case kind == value.Map:
+		return v.AppendMap(dst, elements/2)
+	case kind == value.Set:
+		return v.AppendSet(dst, elements)
+	case kind == value.Pairs && v == resp.V3:
+		return resp.AppendArray(dst, elements/2)
+	}
+	return resp.AppendArray(dst, elements)
+}
+
 var oneLine = strings.NewReplacer("\r", " ", "\n", " ")
 
 // shownSize returns the most that a value takes in a reply.
@@ -218,9 +237,12 @@ func shownSize(reply value.Value) int {
 	switch {
 	case reply.Kind == value.OldArray:
 		return shownSize(syntax.FromOldArray(reply.Body))
-	case reply.Kind == value.Array:
+	case reply.Kind.IsAggregate():
 		for e := range reply.Elements() {
 			size += shownSize(e)
+			if reply.Kind == value.Pairs {
+				size += len("*2\r\n") / 2
+			}
 		}
 	case reply.Failed():
 		size += len(scriptMark) + len(reply.Message())
