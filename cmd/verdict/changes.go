@@ -22,8 +22,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallyhoe/verdict/client"
+	"github.com/tallyhoe/verdict/internal/model/syntax"
 	"github.com/tallyhoe/verdict/internal/network/engine"
-	"github.com/tallyhoe/verdict/internal/server/api"
 	"github.com/tallyhoe/verdict/internal/sys/textfile"
 	"github.com/tallyhoe/verdict/internal/sys/wholefile"
 )
@@ -297,7 +297,7 @@ func (e *exporter) list(ctx context.Context, g int, scope client.Scope) (place, 
 		for _, c := range page.Changes {
 			if at.cursor == "" {
 				reached = max(reached, c.Version)
-			} else if c.Version > reached && api.Match([]byte(e.state.Match), []byte(c.Key)) {
+			} else if c.Version > reached && syntax.Match([]byte(e.state.Match), []byte(c.Key)) {
 				at.listed.add(c)
 			}
 		}
@@ -341,7 +341,7 @@ func (e *exporter) endure(ctx context.Context, g int, failure error) error {
 
 func (e *exporter) matching(page client.Page) []client.Change {
 	pattern := []byte(e.state.Match)
-	return slices.DeleteFunc(page.Changes, func(c client.Change) bool { return !api.Match(pattern, []byte(c.Key)) })
+	return slices.DeleteFunc(page.Changes, func(c client.Change) bool { return !syntax.Match(pattern, []byte(c.Key)) })
 }
 
 // An exportLine is one line of the output.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/core/feed"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/syntax"
 )
 
 func FuzzFeedCursor(f *testing.F) {
@@ -34,7 +35,7 @@ func FuzzTagOfPattern(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, pattern, key []byte) {
 		want, fixed := tagOfPattern(pattern)
-		if got, tagged := cluster.Tag(key); fixed && Match(pattern, key) && (!tagged || !bytes.Equal(got, want)) {
+		if got, tagged := cluster.Tag(key); fixed && syntax.Match(pattern, key) && (!tagged || !bytes.Equal(got, want)) {
 			t.Errorf("%q matches %q, which would be looked for under the tag %q", key, pattern, want)
 		}
 	})

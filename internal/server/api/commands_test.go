@@ -16,6 +16,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/model/request"
+	"github.com/tallyhoe/verdict/internal/model/syntax"
 )
 
 // The commands that Redis has too are held against it in package e2e. Of the
@@ -264,12 +265,12 @@ func TestMatch(t *testing.T) {
 		"": false, "*": true, "a*": true, "*b": false, "*b*": true, "a?b/c": true, "a?b/": false, "**c": true,
 		"[a-c]*": true, "[c-a]*": true, "[^a]*": false, `a\**`: true, `a[\*]b/[c`: true, "a[]*": false,
 	} {
-		if Match([]byte(pattern), []byte("a*b/c")) != want {
+		if syntax.Match([]byte(pattern), []byte("a*b/c")) != want {
 			t.Errorf("%q: want %v", pattern, want)
 		}
 	}
 	// A matcher that backtracks at every star would never finish this.
-	if Match([]byte(strings.Repeat("a*", 500)+"b"), []byte(strings.Repeat("a", 1000))) {
+	if syntax.Match([]byte(strings.Repeat("a*", 500)+"b"), []byte(strings.Repeat("a", 1000))) {
 		t.Error("matched a b that is not there")
 	}
 }

@@ -23,7 +23,9 @@ func configGet(c *conn, args [][]byte) error {
 		{"slowlog-log-slower-than", c.server.slow.after.Load()},
 		{"slowlog-max-len", c.server.slow.most.Load()},
 	} {
-		matches := func(pattern []byte) bool { return len(pattern) <= 64 && Match(bytes.ToLower(pattern), []byte(p.name)) }
+		matches := func(pattern []byte) bool {
+			return len(pattern) <= 64 && syntax.Match(bytes.ToLower(pattern), []byte(p.name))
+		}
 		if slices.ContainsFunc(args[2:], matches) {
 			found = append(found, p.name, fmt.Sprint(p.value))
 		}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/outcome"
+	"github.com/tallyhoe/verdict/internal/model/syntax"
 	"github.com/tallyhoe/verdict/internal/network/resp"
 )
 
@@ -175,7 +176,7 @@ func (c *client) want(replies ...string) {
 
 // fits lets each … in want stand for any text.
 func fits(got, want string) bool {
-	return got == want || Match([]byte(toPattern.Replace(want)), []byte(got))
+	return got == want || syntax.Match([]byte(toPattern.Replace(want)), []byte(got))
 }
 
 var toPattern = strings.NewReplacer("…", "*", "[", `\[`, "*", `\*`, "?", `\?`)

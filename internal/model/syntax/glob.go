@@ -1,4 +1,4 @@
-package api
+package syntax
 
 // Match reports whether key fits a pattern of Redis's kind: * for any bytes,
 // ? for one, [a-c] or [^a-c] for one of a set, and \ to take the next literally.
