@@ -337,3 +337,18 @@ func TestExtremeFloatsCountByTheirTime(t *testing.T) {
 		}
 	}
 }
+
+// Were the leader to lose its forecast at such a read, it would count each later write as a megabyte, and take only a few.
+func TestALeaderFollowsReadsThatAreEvaluated(t *testing.T) {
+	s, w := newSolo(cluster.NewestLevel), command.NewSequence(nil)
+	const pairs = 100
+	for range pairs {
+		w = w.WithPart(command.Part{Write: parsed("getset", "a", "value")}).WithPart(command.Part{Query: queued("getrange a 0 2").Query})
+	}
+	if n := s.propose(s.entry(w, w)); n != 2 || !s.forecast.overlay.Sure() {
+		t.Errorf("it took %d of 2 sequences; it is sure of its forecast: %t", n, s.forecast.overlay.Sure())
+	}
+	if performed := s.commit().Result.N; performed != 2*pairs {
+		t.Errorf("%d of %d parts were performed", performed, 2*pairs)
+	}
+}
