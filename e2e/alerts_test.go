@@ -81,6 +81,7 @@ func TestTheDashboardsQueriesParse(t *testing.T) {
 
 func TestTheDashboardNamesMetricsAndLabelsThatExist(t *testing.T) {
 	t.Parallel()
+	untimed(t)
 	leader, _ := roles(t, startCluster(t, withoutElections), "seat")
 	exported := scrape(t, leader)
 	for _, query := range dashboardQueries(t) {

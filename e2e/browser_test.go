@@ -15,6 +15,8 @@ import (
 // A site gives its visitor a TLS session ticket that holds a command. The site's name then resolves to
 // loopback, and the visitor's next hello carries the ticket to the plain client port, with no POST and no Host.
 func TestATLSHelloIsNotTakenForCommands(t *testing.T) {
+	t.Parallel()
+	untimed(t)
 	c := startCluster(t, local.Config{Nodes: 1, Groups: 1})
 	node, dir := c.Nodes()[0], t.TempDir()
 	must(t, certs.Issue(dir, "site", []string{"site.example"}, time.Hour))
@@ -53,6 +55,8 @@ func TestATLSHelloIsNotTakenForCommands(t *testing.T) {
 
 // A page whose name resolves to loopback may choose the method of a request, which comes before Host.
 func TestAnHTTPMethodIsNotTakenForACommand(t *testing.T) {
+	t.Parallel()
+	untimed(t)
 	node := startCluster(t, local.Config{Nodes: 1, Groups: 1}).Nodes()[0]
 	browser := dial(t, node.Addr)
 	io.WriteString(browser, "SET /seat HTTP/1.1\r\nHost: site.example\r\n\r\n")
@@ -61,6 +65,8 @@ func TestAnHTTPMethodIsNotTakenForACommand(t *testing.T) {
 }
 
 func TestAnOpenNodeShowsNoPageToAnotherSite(t *testing.T) {
+	t.Parallel()
+	untimed(t)
 	node := startCluster(t, local.Config{Nodes: 1, Groups: 1}).Nodes()[0]
 	for _, c := range []struct {
 		path, host, site, dest string

@@ -55,6 +55,7 @@ func TestDataCommands(t *testing.T) {
 
 // The command that `verdict` advises must be about the same key, or its not-applied is false.
 func TestTheAdvisedCancelIsAboutTheSameKey(t *testing.T) {
+	t.Parallel()
 	const key = "{gig-$50}:A1"
 	o := operate(t, local.Config{Groups: 16})
 	id := newID().String()
@@ -74,6 +75,7 @@ func TestTheAdvisedCancelIsAboutTheSameKey(t *testing.T) {
 
 // The advice is pasted into a shell whose environment names another cluster.
 func TestTheAdvisedCancelIsAboutTheSameClusterWhateverTheKey(t *testing.T) {
+	t.Parallel()
 	o, other := operate(t, local.Config{Groups: 16}), operate(t, local.Config{Nodes: 3, Groups: 1})
 	for _, key := range []string{"plain", "-x", "", "it's `id` $(id) \\ ! \"é\"", "two\nlines\n", "\xfe\t\x1b[0m"} {
 		verdict := func(subcommand string, args ...string) string {
@@ -97,6 +99,8 @@ func TestTheAdvisedCancelIsAboutTheSameClusterWhateverTheKey(t *testing.T) {
 
 // JSON cannot hold these bytes in a string. Either an error or another encoding would do.
 func TestGetAsJSONDoesNotAlterAValue(t *testing.T) {
+	t.Parallel()
+	untimed(t)
 	o := operate(t, local.Config{})
 	c := dial(t, o.Addrs()[0])
 	c.commit(newID(), "SET", "seat", "\xfe")

@@ -79,6 +79,7 @@ func startGateway(t *testing.T, addrs string) (ask func(method, path string) str
 // The first response of each pair is lost, and the request ID with it.
 func TestTheExampleGatewayTellsABuyerWhoRetriesThatHerSeatsAreHers(t *testing.T) {
 	t.Parallel()
+	untimed(t)
 	ask := startGateway(t, strings.Join(operate(t, local.Config{}).Addrs(), ","))
 	for _, path := range []string{"/gig/A1,A2/hold?buyer=ann", "/gig/A1/confirm?buyer=ann"} {
 		same(t, ask("POST", path)[:3], 200)

@@ -13,6 +13,7 @@ import (
 
 func TestAPlainWriteGetsRedissReplyAndREQAddsThePosition(t *testing.T) {
 	t.Parallel()
+	untimed(t)
 	conn := dial(t, startCluster(t, local.Config{Nodes: 1, Groups: 1, Replicas: 1}).Addrs()[0])
 	conn.expect("OK", "SET", "seat", "ann")
 	reply := conn.commit(newID(), "SET", "seat", "bob").([]any)
@@ -61,6 +62,7 @@ func TestAnotherNodeGivesAFrozenNodesVerdict(t *testing.T) {
 
 func TestOneIDIsAppliedOnceInEachGroup(t *testing.T) {
 	t.Parallel()
+	untimed(t)
 	c := startCluster(t, local.Config{Nodes: 1, Groups: 2, Replicas: 1})
 	conn := dial(t, c.Addrs()[0])
 	groupOf := func(key string) any { return conn.do("LOCATE", key).([]any)[0] }
@@ -78,6 +80,7 @@ func TestOneIDIsAppliedOnceInEachGroup(t *testing.T) {
 
 func TestTheVersionOfAnAbsentKeyFailsOnceItHasBeenWritten(t *testing.T) {
 	t.Parallel()
+	untimed(t)
 	c := startCluster(t, local.Config{Nodes: 1, Groups: 1, Replicas: 1})
 	conn := dial(t, c.Addrs()[0])
 	version := conn.served("GETV", "seat").([]any)[1]

@@ -41,6 +41,7 @@ func (c *conn) changesAfter(key string, cursor any, options ...any) (next any, l
 
 func TestListingAndChangesAtANodeAndAProxy(t *testing.T) {
 	t.Parallel()
+	untimed(t)
 	cluster := startCluster(t, local.Config{Nodes: 4, Replicas: 3, Groups: 1})
 	for i, addr := range append(cluster.Addrs(), startSidecar(t, cluster).addr) {
 		c, other, tag := dial(t, addr), dial(t, cluster.Addrs()[0]), fmt.Sprintf("{s%d}", i)

@@ -11,6 +11,7 @@ import (
 // GETDEL and TYPE stand for every command in the general form. The large value does not fit in the room that its reply is first given.
 func TestACommandInTheGeneralFormWorksEverywhere(t *testing.T) {
 	t.Parallel()
+	untimed(t)
 	cfg := withoutElections
 	cfg.Groups = 1
 	c := startCluster(t, cfg)

@@ -45,6 +45,7 @@ func TestWithTheGuidesSettingsOneDeadlineBoundsAnAttemptOfGoRedis(t *testing.T) 
 // As a cluster client it would send each attempt to the key's leader, which may be the node that the loop has just left.
 func TestWithTheGuidesSettingsRueidisAsksTheNodeThatItWasGiven(t *testing.T) {
 	t.Parallel()
+	untimed(t)
 	c, err := rueidis.NewClient(rueidis.ClientOption{
 		InitAddress: startCluster(t, local.Config{Nodes: 1, Groups: 1, Replicas: 1}).Addrs(), DisableCache: true,
 		ForceSingleClient: guideSets(t, "rueidis", "ForceSingleClient: true"),

@@ -10,6 +10,7 @@ import (
 // The guide's blocks of one language are a program, whose comments say what it prints.
 func TestTheGuidesPrograms(t *testing.T) {
 	t.Parallel()
+	untimed(t)
 	c := startCluster(t, withoutElections)
 	proxy := startSidecar(t, c)
 	guide := strings.NewReplacer("127.0.0.1:6400", proxy.addr, "127.0.0.1:7400", c.Addrs()[0]).Replace(textOf(t, "../docs/gateways.md"))

@@ -14,6 +14,7 @@ import (
 // Gateways in different languages share IDs and carts, so each must understand what another has left.
 func TestClientsOfAllLanguagesWorkTogether(t *testing.T) {
 	t.Parallel()
+	untimed(t)
 	c := startCluster(t, local.Config{Nodes: 1, Groups: 4})
 	site := &proxySite{Cluster: c, proxy: startSidecar(t, c)}
 	s := conformance{site, startDrivers(t, site, testTimeout), dialClient(t, c, client.Options{})}
@@ -135,6 +136,7 @@ func (s conformance) unusualLosses(t *testing.T) {
 
 func TestCancelTellsWhetherASetWithGetHasWon(t *testing.T) {
 	t.Parallel()
+	untimed(t)
 	o, path := operate(t, local.Config{Nodes: 1, Groups: 1}), filepath.Join(t.TempDir(), "backup")
 	c := dialClient(t, o.Cluster, client.Options{})
 	hold := func(buyer string) client.ID {

@@ -11,6 +11,8 @@ import (
 // A reply of over 4 MiB reaches a node without a replica in pieces. Each value must arrive in its place.
 func TestALargeReplyIsWholeAtEveryNode(t *testing.T) {
 	heavy(t)
+	t.Parallel()
+	untimed(t)
 	c := startCluster(t, local.Config{Nodes: 6, Groups: 1})
 	conn, mget := dial(t, c.Nodes()[0].Addr), []any{"MGET"}
 	var values []string

@@ -12,6 +12,7 @@ import (
 
 func TestATagsListingAndItsChangesHaveTheSameKeys(t *testing.T) {
 	t.Parallel()
+	untimed(t)
 	c := dialClient(t, startCluster(t, local.Config{Nodes: 1, Groups: 1}), client.Options{})
 	keysOf := func(page client.Page) (keys []string) {
 		for _, change := range page.Changes {
@@ -46,6 +47,7 @@ func TestATagsListingAndItsChangesHaveTheSameKeys(t *testing.T) {
 
 func TestChangesEndsAtAnErrorThatCannotPass(t *testing.T) {
 	t.Parallel()
+	untimed(t)
 	c := dialClient(t, startCluster(t, local.Config{Nodes: 1, Groups: 1}), client.Options{})
 	onlyError := func(tag, cursor string) (last error) {
 		for _, err := range c.Changes(bounded(t), client.Tag(tag), cursor) {

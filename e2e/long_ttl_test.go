@@ -12,6 +12,7 @@ import (
 // A node takes a time to live that is longer than a Duration, which ends at 292 years.
 func TestTheLongestTimesToLiveDoNotWrapRound(t *testing.T) {
 	t.Parallel()
+	untimed(t)
 	c := startCluster(t, local.Config{Nodes: 1, Groups: 1, Replicas: 1})
 	cl, conn := dialClient(t, c, client.Options{Patient: true}), dial(t, c.Addrs()[0])
 	conn.expect("OK", "SET", "negative", "v", "EX", "9999999999")

@@ -4,15 +4,13 @@ package e2e
 import (
 	"cmp"
 	"context"
-	"fmt"
-	"io/fs"
+	"flag"
+	"log"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"runtime/debug"
 	"slices"
-	"sync"
 	"testing"
 	"time"
 
@@ -26,6 +24,13 @@ const testTimeout = 2 * time.Minute
 var binDir string
 
 func TestMain(m *testing.M) {
+	flag.Parse()
+	if *buildInto != "" {
+		if err := buildAll(*buildInto); err != nil {
+			log.Fatal(err)
+		}
+		return
+	}
 	var err error
 	if binDir, err = os.MkdirTemp("", "verdict-e2e-"); err != nil {
 		panic(err)
@@ -33,37 +38,6 @@ func TestMain(m *testing.M) {
 	defer os.RemoveAll(binDir)
 	m.Run()
 }
-
-// binary returns the path of the verdict command, which has the race detector
-// if the tests do.
-func binary(t testing.TB) string {
-	t.Helper()
-	path, err := build()
-	must(t, err)
-	return path
-}
-
-var build = sync.OnceValues(func() (string, error) {
-	// The test cache knows only of the files that this process touches.
-	err := filepath.WalkDir("..", func(path string, d fs.DirEntry, err error) error {
-		if err == nil && (d.Name() == ".git" || d.Name() == "node_modules") {
-			return fs.SkipDir
-		}
-		if ext := filepath.Ext(path); ext == ".go" || ext == ".mod" || filepath.Base(filepath.Dir(path)) == "page" {
-			_, err = os.Stat(path)
-		}
-		return err
-	})
-	if err != nil {
-		return "", err
-	}
-	path := filepath.Join(binDir, "verdict")
-	out, err := exec.Command("go", "build", fmt.Sprint("-race=", raceDetector()), "-o", path, "../cmd/verdict").CombinedOutput()
-	if err != nil {
-		return "", fmt.Errorf("building verdict: %w\n%s", err, out)
-	}
-	return path, nil
-})
 
 func raceDetector() bool {
 	info, ok := debug.ReadBuildInfo()
@@ -79,6 +53,10 @@ func startCluster(t testing.TB, cfg local.Config) *local.Cluster {
 	cfg.Dir = cmp.Or(cfg.Dir, t.TempDir())
 	cfg.Nodes = cmp.Or(cfg.Nodes, 3)
 	cfg.Groups = cmp.Or(cfg.Groups, 4)
+	if isUntimed(t) {
+		cfg.ElectionTimeout = cmp.Or(cfg.ElectionTimeout, withoutElections.ElectionTimeout)
+		cfg.ServeFlags = slices.Concat(withoutSuspicion, cfg.ServeFlags)
+	}
 	cfg.Env = append(cfg.Env, "GORACE=atexit_sleep_ms=0")
 	t.Cleanup(func() { reviewLogs(t, cfg.Dir) })
 	c, err := local.Start(bounded(t), cfg)

@@ -44,6 +44,7 @@ func randomTransaction(rnd *rand.Rand) (commands [][]any) {
 
 func TestTransactionsReplyAsInRedis(t *testing.T) {
 	t.Parallel()
+	untimed(t)
 	seed := rand.Uint64()
 	rnd := rand.New(rand.NewPCG(seed, 0))
 	redis := dial(t, startRedis(t))

@@ -100,6 +100,7 @@ for (const [tag, v] of Object.entries(clients)) {
 
 func TestPythonSendsAKeyAsTheBytesThatItRead(t *testing.T) {
 	t.Parallel()
+	untimed(t)
 	argv := inPython(t, tempFile(t, "bytes.py", `
 import sys, redis, verdict
 class Hiredis(redis.Connection):

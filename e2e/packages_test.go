@@ -23,6 +23,7 @@ func expectOfPackages(t *testing.T, python, node, want string, args ...string) {
 
 func TestThePackagesUseTLSAndReportAWrongPassword(t *testing.T) {
 	t.Parallel()
+	untimed(t)
 	v, proxy := startVault(t), newSidecar(t)
 	writer := v.Access(auth.Writer)
 	proxy.start(v.Addrs(), append(writer.Flags(), v.listenFlags(t)...)...)
@@ -84,6 +85,7 @@ v.close();
 // Debian's redis-py is too old to have a choice, so the program gives it one.
 func TestThePythonPackageIgnoresTheChoiceOfProtocol(t *testing.T) {
 	t.Parallel()
+	untimed(t)
 	argv := inPython(t, tempFile(t, "program.py", `
 import redis, sys, verdict
 def hold(**options):
@@ -104,6 +106,7 @@ hold(connection_class=Newer)
 
 func TestThePackagesTellWhoWonBehindTheOptionsOfARequest(t *testing.T) {
 	t.Parallel()
+	untimed(t)
 	proxy := startSidecar(t, startCluster(t, local.Config{Nodes: 1, Groups: 1}))
 	expectOfPackages(t, `
 v = verdict.Verdict(args[0], timeout=60)

@@ -60,6 +60,7 @@ func TestJoinRebalanceDrainRemove(t *testing.T) {
 }
 
 func TestUnsafeOrdersChangeNothing(t *testing.T) {
+	t.Parallel()
 	o := operate(t, local.Config{})
 	before := o.awaitSettled()
 	o.refuses("too few nodes", "drain", "n2")

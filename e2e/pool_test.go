@@ -76,6 +76,7 @@ func TestBuyersSellOutAPool(t *testing.T) {
 
 func TestPoolsInTheGoClient(t *testing.T) {
 	t.Parallel()
+	untimed(t)
 	c, ctx := dialLibrary(t, startCluster(t, local.Config{Nodes: 1}), client.Options{}), bounded(t)
 	expectPool(t, c, "p", client.Pool{})
 	for i, step := range []struct {
@@ -109,6 +110,7 @@ func TestPoolsInTheGoClient(t *testing.T) {
 
 func TestPoolsInEveryForm(t *testing.T) {
 	t.Parallel()
+	untimed(t)
 	cluster := startCluster(t, withoutElections)
 	for pool, addr := range map[string]string{"at a node": cluster.Addrs()[0], "at a proxy": startSidecar(t, cluster).addr} {
 		c, id := dial(t, addr), newID()

@@ -86,6 +86,7 @@ func (p *sidecar) awaitPage(path, text string) {
 
 func TestProxyServesStockClients(t *testing.T) {
 	t.Parallel()
+	untimed(t)
 	addr := startSidecar(t, startCluster(t, withoutElections)).addr
 	for name, client := range map[string]stockClient{
 		"redis-cli": redisCLI, "redis-benchmark": redisBenchmark, "go-redis": goRedis, "rueidis": rueidisClient,
@@ -101,6 +102,7 @@ func TestProxyServesStockClients(t *testing.T) {
 
 func TestProxyRepliesAsANodeDoes(t *testing.T) {
 	t.Parallel()
+	untimed(t)
 	compareProxyWithNode(t, rand.Uint64())
 }
 
@@ -225,6 +227,7 @@ func isLate(reply any) bool {
 
 func TestProxySplitsReadsOverSlots(t *testing.T) {
 	t.Parallel()
+	untimed(t)
 	c := dial(t, startSidecar(t, startCluster(t, local.Config{Nodes: 1})).addr)
 	large := strings.Repeat("x", 1<<20)
 	replies := repliesInTime(c, [][]any{
@@ -372,6 +375,7 @@ func (v vault) listenFlags(t testing.TB) []string {
 
 func TestProxyHasTLSAndUsersOnBothSides(t *testing.T) {
 	t.Parallel()
+	untimed(t)
 	v := startVault(t)
 	through := func(proxysRole auth.Role) vault {
 		p, front := newSidecar(t), v
@@ -406,6 +410,7 @@ func TestProxyHasTLSAndUsersOnBothSides(t *testing.T) {
 // A read whose answer is larger than its connection expects is made again, and no later write may come between.
 func TestAtAProxyALargeReadDoesNotSeeTheWriteAfterIt(t *testing.T) {
 	t.Parallel()
+	untimed(t)
 	addr := startSidecar(t, startCluster(t, local.Config{Nodes: 1})).addr
 	large := strings.Repeat("x", 8000)
 	dial(t, addr).expect("OK", "SET", "{k}large", large)
@@ -451,6 +456,7 @@ func TestAProxyReadsItsAuthorityAgain(t *testing.T) {
 // Values outgrow the room for answers, and batches their limit, at every place in a pipeline.
 func TestAProxyKeepsTheOrderOfLargeWritesAndReadsInTurn(t *testing.T) {
 	t.Parallel()
+	untimed(t)
 	seed := rand.Uint64()
 	rnd := rand.New(rand.NewPCG(seed, 0))
 	addr := startSidecar(t, startCluster(t, local.Config{Groups: 1})).addr

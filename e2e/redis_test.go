@@ -178,6 +178,7 @@ func scanKeys(c *conn, pattern string) (keys []string) {
 
 func TestRepliesAreThoseOfRedis(t *testing.T) {
 	t.Parallel()
+	untimed(t)
 	seed := rand.Uint64()
 	rnd := rand.New(rand.NewPCG(seed, 0))
 	redis := dial(t, startRedis(t))

@@ -20,6 +20,7 @@ const countScript = "return redis.call('incr', KEYS[1])"
 
 func TestAScriptRunsOnceForAnID(t *testing.T) {
 	t.Parallel()
+	untimed(t)
 	c := startCluster(t, withoutElections)
 	for name, addr := range map[string]string{"node": c.Addrs()[0], "proxy": startSidecar(t, c).addr} {
 		conn, other, id := dial(t, addr), dial(t, c.Addrs()[1]), newID()
@@ -49,6 +50,7 @@ func TestAScriptRunsOnceForAnID(t *testing.T) {
 
 func TestLockAndRateLimitLibraries(t *testing.T) {
 	t.Parallel()
+	untimed(t)
 	c := startCluster(t, withoutElections)
 	proxy, program := startSidecar(t, c).addr, filepath.Join(t.TempDir(), "libraries")
 	output(t, "", "go", "build", "-C", "testdata/go", "-buildvcs=false", "-o", program)

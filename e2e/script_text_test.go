@@ -14,6 +14,7 @@ import (
 
 func TestAScriptsErrorPassesForNoOther(t *testing.T) {
 	t.Parallel()
+	untimed(t)
 	const fails, nests = "return {err=ARGV[1]}", "return {1, {err=ARGV[1]}}"
 	c := startCluster(t, withoutElections)
 	inGo := dialClient(t, c, client.Options{})

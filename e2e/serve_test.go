@@ -80,6 +80,7 @@ func TestServeRefusesBadFlags(t *testing.T) {
 }
 
 func TestSingleNodeForDevelopment(t *testing.T) {
+	t.Parallel()
 	n := newLoneNode(t)
 	n.start(t)
 	exitsWith(t, "no cluster yet", "status", "--addr", n.addr)
@@ -90,6 +91,7 @@ func TestSingleNodeForDevelopment(t *testing.T) {
 }
 
 func TestInitRefusesBadInput(t *testing.T) {
+	t.Parallel()
 	a, b, twin, astray, absent := newLoneNode(t), newLoneNode(t), newLoneNode(t), newLoneNode(t), newLoneNode(t)
 	a.start(t, "--name", "a")
 	b.start(t, "--name", "b")

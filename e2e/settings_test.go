@@ -121,6 +121,7 @@ func TestNewerFormatsAreRefused(t *testing.T) {
 }
 
 func TestVersionAndCompletion(t *testing.T) {
+	t.Parallel()
 	for args, want := range map[string]string{
 		"version":               fmt.Sprint("peer protocol ", transport.Version),
 		"completion bash":       "complete ",

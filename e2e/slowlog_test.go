@@ -65,6 +65,7 @@ func TestSlowlogNamesCommandsAndKeysButNoValues(t *testing.T) {
 
 func TestClientListShowsEachConnection(t *testing.T) {
 	t.Parallel()
+	untimed(t)
 	atNodeAndProxy(t, func(t *testing.T, addr string, library *redis.Client) {
 		ctx, other := t.Context(), dial(t, addr)
 		id := other.do("CLIENT", "ID")

@@ -16,6 +16,7 @@ import (
 
 func TestTransactionsOfStockClients(t *testing.T) {
 	t.Parallel()
+	untimed(t)
 	addr := startCluster(t, local.Config{}).Addrs()[0]
 	t.Run("redis-py", func(t *testing.T) {
 		same(t, output(t, "", needRedisPy(t), scriptArgs(t, "testdata/redis_py_multi.py", addr, false)...), "ok\n")

@@ -22,6 +22,7 @@ type stockClient func(t *testing.T, addr string, clustered bool)
 
 func TestStockClients(t *testing.T) {
 	t.Parallel()
+	untimed(t)
 	addr := startCluster(t, local.Config{}).Addrs()[0]
 	for name, client := range map[string]stockClient{
 		"redis-cli":       redisCLI,

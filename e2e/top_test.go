@@ -87,6 +87,7 @@ func TestTopNamesATagWithATenthOfTheTraffic(t *testing.T) {
 func TestTheStatusPageShowsTheBusiestTagAsText(t *testing.T) {
 	heavy(t)
 	t.Parallel()
+	untimed(t)
 	nodes := startCluster(t, withoutElections).Nodes()
 	page, conn := openTab(t, "http://"+nodes[0].Admin), dial(t, nodes[1].Addr)
 	eventually(t, "the tag and a group are listed", func() bool {
