@@ -10,16 +10,16 @@ import (
 	"testing"
 )
 
-// Large skips the test unless VERDICT_LARGE is set. It must be the first
-// statement of the test, because .ci/large finds the tests by that line.
+// Large skips the test unless VERDICT_LARGE is set. The test itself must call it,
+// and not through a helper, because .ci/run finds the large tests by that call.
 //
 // The variable adds the tests that need much time, much memory or a quiet machine (no gain to measure). It is
-// off so that `go test ./...` passes on a laptop. .ci/large sets it. See
+// off so that `go test ./...` passes on a laptop. '.ci/run large' sets it. See
 // journal/bugs/F8-tests-that-failed-on-a-starved-machine.md.
 func Large(t testing.TB) {
 	t.Helper()
 	if os.Getenv("VERDICT_LARGE") == "" {
-		t.Skip("slow or large: set VERDICT_LARGE=1, or run .ci/large")
+		t.Skip("slow or large: set VERDICT_LARGE=1, or run '.ci/run large'")
 	}
 }
 

@@ -1,0 +1,126 @@
+//go:build linux
+
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// A machine runs jobs.
+type machine struct {
+	cores      []string
+	namespaces bool   // it can make network namespaces
+	work, logs string // folders
+	started    int    // jobs
+}
+
+// memoryPerCore limits how many cores are used, so that large tests fit side by side.
+const memoryPerCore = 3 << 30
+
+// inNamespace runs the command that follows it in a network that has only loopback.
+var inNamespace = []string{"unshare", "--net", "sh", "-c", `ip link set lo up && exec "$@"`, "sh"}
+
+func newMachine(logs string) (*machine, error) {
+	var allowed unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
+		return nil, err
+	}
+	var info unix.Sysinfo_t
+	if err := unix.Sysinfo(&info); err != nil {
+		return nil, err
+	}
+	m := new(machine)
+	usable := min(allowed.Count(), max(lane.cores, int(uint64(info.Totalram)*uint64(info.Unit)/memoryPerCore)))
+	for core := 0; len(m.cores) < usable; core++ {
+		if allowed.IsSet(core) {
+			m.cores = append(m.cores, strconv.Itoa(core))
+		}
+	}
+	m.namespaces = exec.Command(inNamespace[0], append(inNamespace[1:], "true")...).Run() == nil
+	if !m.namespaces {
+		fmt.Println("network namespaces cannot be made here, so all jobs share the machine's network")
+	}
+	work, err := os.MkdirTemp("", "ci")
+	if err != nil {
+		return nil, err
+	}
+	m.work, m.logs = work, cmp.Or(logs, work)
+	return m, cmp.Or(os.Chmod(work, 0o755), os.MkdirAll(m.logs, 0o755))
+}
+
+// small reports whether the machine has too few cores to set some aside for the jobs without a clock.
+// Those then run at the idle priority, in the time that the others leave.
+func (m *machine) small() bool { return len(m.cores) < 2*wideLane.cores }
+
+// runAll runs each job once, and calls done with its result. Whenever cores are free, the first job that fits starts.
+func (m *machine) runAll(ctx context.Context, jobs []*job, done func(result)) {
+	usual, idle := make(loads, len(m.cores)), make(loads, len(m.cores))
+	ended, running := make(chan func()), 0
+	tryToStart := func(j *job) bool {
+		l, background := usual, j.clockless && m.small()
+		if background {
+			l = idle
+		}
+		from, to, ok := l.take(j.claim)
+		if !ok {
+			return false
+		}
+		running++
+		p := m.place(j, m.cores[from:to], background)
+		go func() {
+			r := j.run(ctx, p)
+			ended <- func() {
+				l.add(from, to, -j.claim.load)
+				done(r)
+			}
+		}()
+		return true
+	}
+	for waiting := slices.Clone(jobs); ; running-- {
+		if ctx.Err() == nil {
+			waiting = slices.DeleteFunc(waiting, tryToStart)
+		}
+		if running == 0 {
+			return
+		}
+		(<-ended)()
+	}
+}
+
+// place returns where and how j is to run.
+func (m *machine) place(j *job, cores []string, background bool) place {
+	m.started++
+	p := place{
+		prefix: []string{"taskset", "--cpu-list", strings.Join(cores, ",")},
+		temp:   filepath.Join(m.work, strconv.Itoa(m.started)), // short, since the path of a socket must be
+		log:    filepath.Join(m.logs, punctuation.ReplaceAllString(j.id(), "-")+".log"),
+	}
+	if background {
+		p.prefix = append(p.prefix, "chrt", "--idle", "0")
+	}
+	if m.namespaces && !j.online {
+		p.prefix = append(p.prefix, inNamespace...)
+	}
+	return p
+}
+
+var punctuation = regexp.MustCompile(`\W+`)
+
+// awaitQuiet waits until the host lets this machine run, or until the deadline.
+func awaitQuiet(ctx context.Context, deadline time.Time) {
+	cmd := exec.CommandContext(ctx, ".ci/await-quiet", fmt.Sprint(deadline.Unix()))
+	cmd.Stdout, cmd.Stderr = os.Stdout, os.Stderr
+	cmd.Run() // what follows is run once and judged, however this ends
+}

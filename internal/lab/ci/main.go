@@ -1,0 +1,100 @@
+//go:build linux
+
+// Command ci runs the steps of .ci/run side by side, on the cores that its affinity allows.
+//
+// A step is a list of jobs, and a job is one command: a package's tests, one test of e2e, or a script.
+// Each job gets cores, a temporary folder and a network namespace of its own.
+// Every job runs once, whatever has failed before it, unless the build has failed.
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/signal"
+	"regexp"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+)
+
+var (
+	only   = flag.String("only", "", "run only the jobs whose names match this `regexp`")
+	keep   = flag.String("keep", "", "keep each job's output in this `folder`")
+	record = flag.Bool("record", false, "update "+timesFile+", by which the longest jobs start first")
+)
+
+// longestWaitForQuiet is counted from the start of the run.
+const longestWaitForQuiet = time.Hour
+
+func main() {
+	flag.Usage = func() {
+		fmt.Fprintf(os.Stderr, "usage: .ci/run [flags] [STEP...]\nsteps: %s\n", strings.Join(stepNames(), " "))
+		flag.PrintDefaults()
+	}
+	flag.Parse()
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	if err := run(ctx, flag.Args()); err != nil {
+		fmt.Fprintln(os.Stderr, "ci:", err)
+		os.Exit(1)
+	}
+}
+
+func run(ctx context.Context, chosen []string) error {
+	for _, name := range chosen {
+		if !slices.Contains(stepNames(), name) {
+			return fmt.Errorf("there is no step %q; choose among %s", name, strings.Join(stepNames(), ", "))
+		}
+	}
+	wanted, err := regexp.Compile(*only)
+	if err != nil {
+		return err
+	}
+	known, err := readTimes()
+	if err != nil {
+		return err
+	}
+	m, err := newMachine(*keep)
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(m.work)
+	if len(chosen) == 0 {
+		chosen = stepNames()
+		if len(m.cores) < wideLane.cores {
+			chosen = slices.DeleteFunc(chosen, func(name string) bool { return slices.Contains(costliest, name) })
+			fmt.Printf("LEFT OUT for lack of cores: .ci/run %s\n", strings.Join(costliest, " "))
+		}
+	}
+
+	r := &report{out: os.Stdout, began: time.Now()}
+	r.heading(fmt.Sprintf("the build, on %d cores", len(m.cores)))
+	m.runAll(ctx, builds(m.work, slices.Contains(chosen, "race")), r.add)
+	if len(r.failures()) > 0 {
+		return r.finish()
+	}
+	for _, p := range phases {
+		jobs, err := p.jobs(m.work, chosen)
+		if err != nil {
+			return errors.Join(err, r.finish())
+		}
+		jobs = slices.DeleteFunc(jobs, func(j *job) bool { return !wanted.MatchString(j.name) })
+		if len(jobs) == 0 || ctx.Err() != nil {
+			continue
+		}
+		r.heading(fmt.Sprintf("%s: %d jobs", p.title, len(jobs)))
+		if p.quiet {
+			awaitQuiet(ctx, r.began.Add(longestWaitForQuiet))
+		}
+		known.sort(jobs)
+		m.runAll(ctx, jobs, r.add)
+	}
+	if *record {
+		err = known.update(r.results)
+	}
+	return errors.Join(err, r.finish(), ctx.Err())
+}

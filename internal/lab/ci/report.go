@@ -1,0 +1,103 @@
+//go:build linux
+
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+	"slices"
+	"text/tabwriter"
+	"time"
+)
+
+// A report prints a line as each job ends, and at the end every failure and each step's totals.
+type report struct {
+	out     io.Writer
+	began   time.Time
+	results []result
+}
+
+func (r *report) heading(title string) {
+	fmt.Fprintf(r.out, "\n== %s (at %.0f s)\n", title, time.Since(r.began).Seconds())
+}
+
+func (r *report) add(res result) {
+	r.results = append(r.results, res)
+	word := "ok"
+	if res.err != nil {
+		word = "FAIL"
+	} else if res.test != "" && res.tests["SKIP"] > 0 {
+		word = "skip"
+	}
+	fmt.Fprintf(r.out, "%-4s %4.0f s %4.0f s of CPU %5d MiB written  %s\n", word, res.took().Seconds(), res.cpu.Seconds(), res.written>>20, res.id())
+	if res.err == nil {
+		r.out.Write(res.output)
+	}
+}
+
+func (r *report) failures() []result {
+	return slices.DeleteFunc(slices.Clone(r.results), func(res result) bool { return res.err == nil })
+}
+
+// passing matches the lines that 'go test -v' and the proofs print for what has not failed.
+var passing = regexp.MustCompile(`(?m)^(=== (RUN|PAUSE|CONT)| *--- (PASS|SKIP):|ok ).*\n`)
+
+// finish prints the summary, and returns an error if a job has failed.
+func (r *report) finish() error {
+	failures := r.failures()
+	for _, f := range failures {
+		fmt.Fprintf(r.out, "\n==== FAIL %s: %v\n%s", f.id(), f.err, passing.ReplaceAll(f.output, nil))
+	}
+	r.heading("the steps")
+	r.printSteps()
+	for _, f := range failures {
+		fmt.Fprintf(r.out, "FAIL %s\n     to repeat it: .ci/run -only '^%s$' %s\n", f.id(), regexp.QuoteMeta(f.name), f.step)
+	}
+	all := sum(r.results)
+	fmt.Fprintf(r.out, "%d tests passed, %d failed, %d skipped, in %d jobs and %v\n",
+		all.tests["PASS"], all.tests["FAIL"], all.tests["SKIP"], len(r.results), time.Since(r.began).Round(time.Second))
+	if len(failures) > 0 {
+		return fmt.Errorf("%d jobs have failed", len(failures))
+	}
+	if !slices.ContainsFunc(r.results, func(res result) bool { return res.step != "build" }) {
+		return errors.New("no job was chosen")
+	}
+	return nil
+}
+
+func (r *report) printSteps() {
+	table := tabwriter.NewWriter(r.out, 0, 0, 2, ' ', tabwriter.AlignRight)
+	defer table.Flush()
+	fmt.Fprintln(table, "step\tjobs\tpassed\tfailed\tskipped\tbegan\tended\tCPU\tlongest\t")
+	for _, name := range append([]string{"build"}, stepNames()...) {
+		results := slices.DeleteFunc(slices.Clone(r.results), func(res result) bool { return res.step != name })
+		if len(results) == 0 {
+			continue
+		}
+		s := sum(results)
+		longest := slices.MaxFunc(results, func(a, b result) int { return cmp.Compare(a.took(), b.took()) })
+		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%d\t", name, len(results), s.tests["PASS"], s.tests["FAIL"], s.tests["SKIP"])
+		for _, d := range []time.Duration{s.began.Sub(r.began), s.ended.Sub(r.began), s.cpu, longest.took()} {
+			fmt.Fprintf(table, "%.0f s\t", d.Seconds())
+		}
+		fmt.Fprintln(table)
+	}
+}
+
+// sum adds up results, which are in the order of their ends.
+func sum(results []result) result {
+	total := result{began: time.Now(), tests: map[string]int{}}
+	for _, r := range results {
+		if r.began.Before(total.began) {
+			total.began = r.began
+		}
+		total.ended, total.cpu = r.ended, total.cpu+r.cpu
+		for word, count := range r.tests {
+			total.tests[word] += count
+		}
+	}
+	return total
+}
