@@ -160,3 +160,9 @@ print(sorted(sum(ThreadPoolExecutor(8).map(count, range(8)), [])) == list(range(
 	defer leader.Resume()
 	same(t, output(t, "", argv[0], append(argv[1:], proxy.url(), fmt.Sprint(leader.PID()))...), "True\n")
 }
+
+func TestThreadsThatShareTheJavaExampleGetTheirOwnReplies(t *testing.T) {
+	t.Parallel()
+	argv := append(inJava(t, "Threads"), startSidecar(t, startCluster(t, withoutElections)).url())
+	same(t, output(t, "", argv[0], argv[1:]...), "800\n")
+}

@@ -70,6 +70,6 @@ func inNode(t *testing.T, path string) []string {
 
 func inJava(t *testing.T, class string) []string {
 	needProgram(t, "javac", "default-jdk-headless")
-	dir := installed(t, "java", `javac -Xlint:all -Werror -d . "$0"/examples/java/*.java "$0/e2e/testdata/conformance/Driver.java"`)
+	dir := installed(t, "java", `javac -Xlint:all -Werror -d . "$0"/examples/java/*.java "$0"/e2e/testdata/conformance/*.java`)
 	return []string{"java", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-Dfile.encoding=UTF-8", "-Dstdout.encoding=UTF-8", "-cp", dir, class}
 }

@@ -15,7 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** A connection to the proxy, so that the example needs only the JDK. A Redis library's call for raw commands can replace it. */
+/** A connection to the proxy, for one thread at a time, so that the example needs only the JDK. A Redis library's call for raw commands can replace it. */
 final class Connection {
     record ErrorReply(String text) {}
 

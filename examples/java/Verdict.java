@@ -2,15 +2,17 @@ import java.io.IOException;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
-/** A client of `verdict proxy`, for one thread. It follows the Python package, which docs/gateways.md describes. */
+/** A client of `verdict proxy`, which threads may share. It follows the Python package, which docs/gateways.md describes. */
 final class Verdict {
     sealed interface Outcome {}
 
@@ -32,13 +34,14 @@ final class Verdict {
     }
 
     private static final int CART_LISTS = 16;
-    private final Connection proxy;
+    private final URI proxy;
+    private final Deque<Connection> idle = new ConcurrentLinkedDeque<>();
     private final int timeoutMs;
     private final String cartScript;
 
     /** cartScript is the text of client/cart.lua. */
     Verdict(URI proxy, int timeoutMs, String cartScript) {
-        this.proxy = new Connection(proxy, timeoutMs);
+        this.proxy = proxy;
         this.timeoutMs = timeoutMs;
         this.cartScript = cartScript;
     }
@@ -143,8 +146,7 @@ final class Verdict {
         for (boolean first = true; ; first = false) {
             Object reply;
             try {
-                reply = command.get(0).equals("CANCEL") ? proxy.send(List.of("CLIENT", "SETINFO", "WON", "yes")) : "OK"; // the result alone may not tell who won
-                if (reply.equals("OK")) reply = proxy.send(command);
+                reply = send(command);
                 if (!(reply instanceof Connection.ErrorReply error)) {
                     if (!wantsVerdict || settles((List<?>) reply)) return reply;
                 } else if (!isError(reply, "NOTREADY", "REFUSED") && (wantsVerdict || !isError(reply, "OOM"))) {
@@ -157,6 +159,18 @@ final class Verdict {
             }
             if (System.nanoTime() - deadline >= 0) throw new Unavailable(reply);
             LockSupport.parkNanos((long) (Math.random() * 100e6));
+        }
+    }
+
+    /** A connection belongs to one call at a time, or that could read another's reply. */
+    private Object send(List<?> command) throws IOException {
+        Connection connection = idle.poll();
+        if (connection == null) connection = new Connection(proxy, timeoutMs);
+        try {
+            Object ready = command.get(0).equals("CANCEL") ? connection.send(List.of("CLIENT", "SETINFO", "WON", "yes")) : "OK"; // the result alone may not tell who won
+            return ready.equals("OK") ? connection.send(command) : ready;
+        } finally {
+            idle.push(connection);
         }
     }
 
