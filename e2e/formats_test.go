@@ -3,6 +3,7 @@ package e2e
 import (
 	"archive/zip"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,10 +16,11 @@ import (
 	"github.com/tallyhoe/verdict/internal/storage/store"
 )
 
-// The first formats that testdata/formats/make.sh gives transactions, and pools and scripts.
+// The first formats that testdata/formats/make.sh gives transactions, pools and scripts, and the writes of level 10.
 const (
 	formatWithTransactions = 3
 	formatWithPools        = 8
+	formatWithCancels      = 10
 )
 
 func unzip(t *testing.T, path string) (dir string) {
@@ -31,7 +33,7 @@ func unzip(t *testing.T, path string) (dir string) {
 }
 
 // newestSavedFormat is the last in testdata/formats.
-const newestSavedFormat = 9
+const newestSavedFormat = 10
 
 // When OldestLevel rises, this asks for the files of the release that has that level.
 func TestAFolderAndABackupOfEveryReleasedFormatOpenWhole(t *testing.T) {
@@ -44,8 +46,18 @@ func TestAFolderAndABackupOfEveryReleasedFormatOpenWhole(t *testing.T) {
 			})
 		}
 		run("folder", func(t *testing.T, dir string) {
-			n := startCluster(t, local.Config{Nodes: 1}).Node("n1")
+			o := operate(t, local.Config{Nodes: 1})
+			n := o.Node("n1")
+			n.Kill()
 			n.Data = filepath.Join(dir, "folder")
+			if format < int(cluster.OldestLevel) {
+				before := fingerprints(t, n.Data)
+				o.startOutdated(n)
+				same(t, maps.Equal(fingerprints(t, n.Data), before), true)
+				o.run("upgrade", "finalize")
+				must(t, n.WaitReady(bounded(t)))
+				expectOldSale(t, n.Addr, format, 0)
+			}
 			for start := range 2 { // the first rewrites files
 				must(t, n.Restart())
 				must(t, n.WaitReady(bounded(t)))
@@ -90,6 +102,10 @@ func expectOldSale(t *testing.T, addr string, format, checks int) {
 		want["{a}scripted"] = "3"
 		same(t, fmt.Sprint(c.served("POOL", "{a}pool")), "[100 6 9]")
 	}
+	if format >= formatWithCancels {
+		want["{a}retyped"], want["{b}patched"], want["{b}sequenced"] = nil, "\x00xxx", "30"
+		want["{a}copied"] = c.served("GET", "{a}drawn").(string)
+	}
 	for key, value := range want {
 		if got := c.served("GET", key); got != value {
 			t.Errorf("%s is %.40q, not %.40q", key, got, value)
@@ -105,7 +121,7 @@ func expectOldOutcomes(t *testing.T, dir string, format int) {
 	must(t, err)
 	defer s.Close()
 	state := replicas[slices.IndexFunc(replicas, func(r store.Replica) bool { return r.KV.Get([]byte("{a}count")).Present() })].KV
-	var committed, scripts int
+	var committed, scripts, misleading int
 	for text := range strings.FieldsSeq(textOf(t, dir, "requests")) {
 		var id outcome.ID
 		must(t, id.UnmarshalText([]byte(text)))
@@ -113,11 +129,22 @@ func expectOldOutcomes(t *testing.T, dir string, format int) {
 		if o.Status == outcome.Committed {
 			committed++
 		}
+		if o.Result.Misleads {
+			misleading++
+		}
 		if strings.Contains(string(state.Response(o)), "from a script") {
 			scripts++
 		}
 	}
-	if format >= formatWithPools {
+	if format >= formatWithCancels {
+		same(t, [3]int{committed, scripts, misleading}, [3]int{24, 3, 3})
+		for text := range strings.FieldsSeq(textOf(t, dir, "cancelled")) {
+			var id outcome.ID
+			must(t, id.UnmarshalText([]byte(text)))
+			o, _ := state.Lookup(id, 0)
+			same(t, o.Reason, outcome.Cancelled)
+		}
+	} else if format >= formatWithPools {
 		same(t, [2]int{committed, scripts}, [2]int{15, 3})
 	} else {
 		same(t, committed, 3)

@@ -69,7 +69,7 @@ func (u *upgrade) backUp() (check func()) {
 // finish kills every node, starts this release on the folders, and checks them. It then does so again, since the first start rewrites files.
 func (u *upgrade) finish() {
 	cfg := local.Config{Dir: u.Config().Dir, Grace: time.Second}
-	for range 2 {
+	for _, cfg.Finalize = range []bool{true, false} {
 		u.Close()
 		u.operator = operate(u.t, cfg)
 		u.awaitSettled()

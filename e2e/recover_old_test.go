@@ -22,9 +22,8 @@ func upgradeIn(t *testing.T, stage string, from, to int) operator {
 		must(t, os.Rename(filepath.Join(dir, []string{stage, "missing"}[min(i/2, 1)], n.Name), n.Data))
 	}
 	nodes := o.Nodes()[from:to]
-	for _, n := range nodes {
-		must(t, n.Start())
-	}
+	o.startOutdated(nodes...)
+	o.run("upgrade", "finalize", "--gone=n1,n3,n4,n5") // of which those that answer count all the same
 	o.awaitListening(nodes...)
 	eventually(t, "the nodes find each other", func() bool {
 		up := 0

@@ -23,7 +23,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
-var upgradeFrom = flag.String("upgrade-from", "", "the absolute path of a verdict command that was built from 7ce2934a or d0d74786")
+var upgradeFrom = flag.String("upgrade-from", "", "the absolute path of a verdict command that was built from 1b9dac7c")
 
 // buildWithLevels builds today's source as a release that supports other levels.
 func buildWithLevels(name string, oldest, newest cluster.Level) (string, error) {
@@ -139,7 +139,7 @@ func TestARollingUpgradeWithARollbackFailsNoCall(t *testing.T) {
 	earlier, later := earlierRelease(t), binary(t)
 	o := operate(t, local.Config{Nodes: 5, NodeBinary: earlier})
 	n, ty, finishSale := o.Nodes(), o.tally(), o.recordSale()
-	first := max(o.status().Level, cluster.OldestLevel) // 7ce2934a names none
+	first := o.status().Level
 	same(t, first < cluster.NewestLevel, true)
 	expectLevel := func(level cluster.Level) {
 		t.Helper()
@@ -213,7 +213,7 @@ func TestAfterARollingUpgradeTheEarlierReleaseSaysWhyItRefusesANewLog(t *testing
 	if *upgradeFrom == "" {
 		t.Skip("it needs -upgrade-from")
 	}
-	bug := mark.OpenBugAtTimes(t, "roll-1", "the earlier release panicked")
+	t.Parallel()
 	o := operate(t, local.Config{Nodes: 1, Groups: 1, NodeBinary: earlierRelease(t)})
 	n := o.Node("n1")
 	must(t, n.Stop(bounded(t)))
@@ -228,15 +228,7 @@ func TestAfterARollingUpgradeTheEarlierReleaseSaysWhyItRefusesANewLog(t *testing
 	}
 	must(t, n.Stop(bounded(t)))
 
-	n.Binary, n.Log = earlierRelease(t), filepath.Join(t.TempDir(), "earlier.txt") // a panic in a node's own log fails any test
-	must(t, n.Start())
-	eventually(t, "it ends", func() bool { return n.State() == local.Down })
-	if said := n.Tail(1); !strings.Contains(said, tooOld) && !strings.Contains(said, tooOldForSnapshots) {
-		if strings.Contains(textOf(t, n.Log), "panic: ") {
-			said = "the earlier release panicked"
-		}
-		bug.Errorf("it gave no reason: %s", said)
-	}
+	o.expectUntouched(earlierRelease(t), n, tooOld, tooOldForSnapshots)
 }
 
 func TestBackupsCrossARollingUpgradeBothWays(t *testing.T) {
@@ -247,7 +239,7 @@ func TestBackupsCrossARollingUpgradeBothWays(t *testing.T) {
 	o.roll(binary(t), o.Nodes()[:2]...)
 	for _, release := range []string{earlier, binary(t)} {
 		path := filepath.Join(t.TempDir(), "backup")
-		same(t, o.backupIsApart(path), true)
+		same(t, o.backupIsApart(path), false)
 		o.Close()
 		o = operate(t, local.Config{Nodes: 1, Backup: path, NodeBinary: release})
 		c := dial(t, o.Addrs()[0])
@@ -266,7 +258,10 @@ func TestAReleaseThatSkipsALevelTouchesNothing(t *testing.T) {
 	n := o.Node("n3")
 	own := n.Data
 	n.Kill()
-	o.expectUntouched(tooNew, n, "finalize' first")
+	before := fingerprints(t, n.Data)
+	o.startToWait(tooNew, n)
+	n.Kill()
+	same(t, maps.Equal(fingerprints(t, n.Data), before), true)
 	o.startWith(binary(t), n)
 	o.roll(binary(t), o.Nodes()[:2]...)
 

@@ -203,5 +203,6 @@ Models wrote and checked all of it. An entry describes the code of its time, and
 - [209. What the later fixes cost](209-what-the-later-fixes-cost.md)
 - [210. The contradictions](210-the-contradictions.md)
 - [211. The check after the last fix](211-the-check-after-the-last-fix.md)
+- [212. No client below level 10](212-no-client-below-level-10.md)
 - [250. Orders that wait for nobody](250-orders-that-wait-for-nobody.md)
 - [251. After a cut, the lanes return together](251-lanes-return-together.md)

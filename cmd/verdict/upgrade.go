@@ -22,15 +22,20 @@ support that level serve together, so nodes are upgraded one at a time, and can 
 
 'finalize' raises the level to the newest that the nodes support, while the cluster serves.
 It needs an answer from every node. Afterwards the earlier release refuses to start, and
-that cannot be undone. If the level is the newest already, it changes nothing.`,
+that cannot be undone. If the level is the newest already, it changes nothing.
+
+Nodes whose folders are from before level 10 serve no client until 'finalize'. There it needs
+an answer from most nodes, and the others follow when they start with this release.`,
 		Example:   "  verdict upgrade status\n  verdict upgrade finalize",
 		ValidArgs: []string{"status", "finalize"},
 		Args:      cobra.MatchAll(cobra.ExactArgs(1), cobra.OnlyValidArgs),
 	}
 	r := newSlowRemote(cmd, 2*time.Minute)
+	var req server.FinalizeRequest
+	cmd.Flags().StringSliceVar(&req.Gone, "gone", nil, "lost `nodes` that finalize need not count, for folders from before level 10")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		var u server.Upgrade
-		if err := r.admin(cmd.Context(), "upgrade-"+args[0], nil, &u); err != nil {
+		if err := r.admin(cmd.Context(), "upgrade-"+args[0], req, &u); err != nil {
 			return err
 		}
 		if r.json {

@@ -39,9 +39,6 @@ func (b *backupSource) mapFor(req CutRequest) (*cluster.Map, error) {
 	if req.Cluster != m.Cluster {
 		return nil, fmt.Errorf("this node is not in cluster %q", req.Cluster)
 	}
-	if m.CurrentLevel() < cluster.CutLevel {
-		return nil, errors.New("the upgrade is not finalized")
-	}
 	return m, nil
 }
 

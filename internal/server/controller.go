@@ -14,10 +14,7 @@ import (
 
 // Each new map goes to every node's disk and is announced to every client, so
 // what is only a hint waits for company.
-const (
-	membersDelay = time.Second
-	leadersDelay = 10 * time.Second
-)
+const membersDelay = time.Second
 
 // afterglow is how long after its last step a controller keeps up the quick pace.
 const stayBusyFor = 5 * time.Second
@@ -126,6 +123,7 @@ func (c *controller) round(ctx context.Context) error {
 	}
 	v := placement.See(a.m, found.reports)
 	m := placement.Observe(a.m, v)
+	m.Level = max(m.Level, c.cached().Level) // see [record.LeastLevel]
 	var steps []placement.Step
 	if !m.Paused {
 		m = placement.Replace(m, v, c.isDead)
@@ -181,17 +179,15 @@ func (mc *memberChanger) transfer(_ context.Context, step placement.Step) (none,
 
 // publish stores m in place of a's map, if the difference is worth it.
 func (c *controller) publish(ctx context.Context, a *placementState, m *cluster.Map) error {
-	var intent, members, leaders bool
+	var intent, members bool
 	for _, g := range m.GroupIDs() {
 		was, is := a.m.Group(g), m.Group(g)
 		intent = intent || !slices.Equal(was.Intended, is.Intended)
 		members = members || was.Members.Epoch != is.Members.Epoch
-		leaders = leaders || was.Leader != is.Leader && len(m.Nodes) > m.Replicas // else all nodes see for themselves
 	}
-	leaders = leaders && m.CurrentLevel() < cluster.DifferenceLevel // from then on, all nodes take [hints]
 	age := time.Since(c.wroteMap)
-	urgent := a.lost() || intent
-	due := members && age > membersDelay || leaders && age > leadersDelay
+	urgent := a.lost() || intent || m.Level != a.m.Level
+	due := members && age > membersDelay
 	if !urgent && !due {
 		return nil
 	}

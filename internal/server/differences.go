@@ -41,7 +41,7 @@ func (r *recentMaps) difference(version uint64, m *cluster.Map) *mapdiff.Differe
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	i := slices.IndexFunc(r.kept, func(old recentMap) bool { return old.m.Version == version })
-	if i < 0 || r.kept[i].m.CurrentLevel() < cluster.DifferenceLevel {
+	if i < 0 {
 		return nil
 	}
 	old := &r.kept[i]
@@ -73,15 +73,9 @@ func (x *mapExchange) sendMap(ctx context.Context, to transport.Callee, version 
 
 // fetchMap takes in the map of n, which has said that it has a newer one.
 func (x *mapExchange) fetchMap(ctx context.Context, n cluster.Node) {
-	var d *mapdiff.Difference
-	if own := x.published(); own.CurrentLevel() >= cluster.DifferenceLevel {
-		var err error
-		d, err = callNode[*mapdiff.Difference](ctx, x.calls, askTimeout, n, "difference", own.Version)
-		if err != nil {
-			return
-		}
+	if d, err := callNode[*mapdiff.Difference](ctx, x.calls, askTimeout, n, "difference", x.published().Version); err == nil {
+		x.amendOrFetch(ctx, x.callee(n), d)
 	}
-	x.amendOrFetch(ctx, x.callee(n), d)
 }
 
 // amendOrFetch takes in d, which may be nil. If that does not do, it fetches the whole map of d's sender.

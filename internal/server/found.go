@@ -93,6 +93,7 @@ type description struct {
 	Clock   int64        `json:"clock"`            // Unix milliseconds
 
 	Levels cluster.Levels `json:"levels"`
+	Level  cluster.Level  `json:"level,omitempty"` // of its cluster
 
 	Restoring bool `json:"restoring,omitempty"` // see [record.Restoring]
 
@@ -104,7 +105,7 @@ func (me *identity) describe(context.Context, none) (description, error) {
 	d := description{Node: me.listing(), Folder: r.Folder, Wanted: me.cfg.Cluster, Clock: time.Now().UnixMilli(), Flags: me.cfg.Settings, Restoring: r.Restoring}
 	d.Levels = cluster.OwnLevels()
 	if r.Map != nil {
-		d.Cluster, d.Name = r.Map.Cluster, r.Map.Name
+		d.Cluster, d.Name, d.Level = r.Map.Cluster, r.Map.Name, r.current.CurrentLevel()
 	}
 	return d, nil
 }

@@ -24,12 +24,12 @@ func TestANodeIsToldOnlyTheHintsThatItLacks(t *testing.T) {
 	}
 }
 
-func TestANodeBelowTheLevelOfDifferencesGetsAWholeMap(t *testing.T) {
+func TestANodeWhoseVersionIsNotKeptGetsAWholeMap(t *testing.T) {
 	var recent recentMaps
-	recent.add(&cluster.Map{Version: 1, Level: cluster.DifferenceLevel - 1})
-	recent.add(&cluster.Map{Version: 3, Level: cluster.DifferenceLevel})
-	m := &cluster.Map{Version: 4, Level: cluster.DifferenceLevel}
-	for version, want := range map[uint64]bool{1: false, 2: false, 3: true} {
+	recent.add(&cluster.Map{Version: 1})
+	recent.add(&cluster.Map{Version: 3})
+	m := &cluster.Map{Version: 4}
+	for version, want := range map[uint64]bool{1: true, 2: false, 3: true} {
 		if got := recent.difference(version, m) != nil; got != want {
 			t.Errorf("a difference from version %d: %v", version, got)
 		}

@@ -157,7 +157,9 @@ func (n *joinAnswers) rival(d description) string {
 
 // notMember says why the node is not a member yet.
 func (j *joiner) notMember() error {
-	if j.cached() != nil {
+	if r := j.record.Load(); r.outdated() {
+		return errOutdated(r)
+	} else if r.Map != nil {
 		return errStarting
 	} else if why := j.waiting.Load(); why != nil {
 		return fmt.Errorf("this node belongs to no cluster yet: %s", *why)

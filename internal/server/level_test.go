@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/network/transport"
 )
 
 func TestAFolderIsAcceptedOnlyAtALevelThatTheReleaseSupports(t *testing.T) {
@@ -64,5 +65,28 @@ func TestAClusterIsNotFoundedOnMixedReleases(t *testing.T) {
 	nodes := []description{{Node: cluster.Node{Name: "new"}, Levels: cluster.OwnLevels()}, {Node: cluster.Node{Name: "old"}}}
 	if _, err := newFoundingPlan(nodes, InitRequest{Groups: 1}); err == nil || !strings.Contains(err.Error(), "release of old") {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestAnOutdatedClusterIsFinalizedOnlyIfMostNodesAnswerAndNoneIsOlder(t *testing.T) {
+	m := &cluster.Map{Nodes: []cluster.Node{{Name: "a", Peer: "a:1"}, {Name: "b", Peer: "b:1"}, {Name: "c", Peer: "c:1"}}}
+	own, earlier := cluster.OwnLevels(), cluster.Levels{Oldest: 8, Newest: cluster.OldestLevel}
+	type releases = map[string]cluster.Levels
+	for i, c := range []struct {
+		found   census
+		gone    []string
+		refusal string
+	}{
+		{census{releases: releases{"a": own, "b": own}}, nil, ""},
+		{census{releases: releases{"a": own}}, nil, "start b, c"},
+		{census{releases: releases{"a": own}}, []string{"b"}, "start c"},
+		{census{releases: releases{"a": own}}, []string{"b", "c"}, ""},
+		{census{releases: releases{"a": own, "b": own, "c": earlier}}, []string{"c"}, "c supports only"},
+		{census{releases: releases{"a": own, "b": own}, refusals: map[string]error{"c:1": transport.ErrRefused}}, nil, "c may run an earlier release"},
+	} {
+		err := c.found.upgrade(m, c.gone).refusal()
+		if (err == nil) != (c.refusal == "") || err != nil && !strings.Contains(err.Error(), c.refusal) {
+			t.Errorf("case %d: got %v, want %q", i, err, c.refusal)
+		}
 	}
 }

@@ -34,10 +34,13 @@ func (t *syncTimes) read() tally.Histogram {
 // Measure implements [admin.Node].
 func (s *server) Measure() admin.Measures {
 	m := admin.Measures{
-		Ready: s.Ready() == nil, Store: s.store.Stats(), Syncs: s.syncs.read(),
+		Ready: s.Ready() == nil, Syncs: s.syncs.read(),
 		ElectionTimeout: s.electionTimeout().Seconds(), MemoryLimit: s.cfg.MemoryLimit,
 	}
 	m.Flow, m.Release = s.api.Flow(), s.release()
+	if s.opened.Load() {
+		m.Store = s.store.Stats()
+	}
 	if s.isMember() {
 		m.Level = s.cached().CurrentLevel()
 		m.Sum, m.Marks, m.Replicas, m.Trouble = s.node.Measure(), s.node.Marks(), s.node.Replicas(), s.node.Trouble()

@@ -29,6 +29,14 @@ func upgradeInAReplacement(t *testing.T) (r *rig, dir string) {
 	return r, dir
 }
 
+// finalize upgrades the nodes' outdated folders.
+func (r *rig) finalize(nodes ...int) {
+	r.until(func() bool { return r.admin(nodes[0], "upgrade-finalize", nil) == nil })
+	for _, i := range nodes {
+		r.awaitMember(i)
+	}
+}
+
 // unpublished is the incarnation of n2.new.
 const unpublished = 1099512592268
 
@@ -63,6 +71,7 @@ func TestAReplacementThatAnOlderReleaseBeganIsPublished(t *testing.T) {
 			replaced := r.cfgs[2]
 			r.cfgs[2].Data += ".new"
 			r.restart(0, 1, 2)
+			r.finalize(0, 1, 2)
 			r.awaitReady(0, 1, 2)
 			r.until(func() bool { return r.incarnationOfN2() == unpublished })
 			r.expectSeatAt(2)
@@ -83,6 +92,7 @@ func TestAnEmptyFolderOutranksAReplacementThatAnOlderReleaseAbandoned(t *testing
 				r.must(errors.Join(os.Remove(filepath.Join(dir, "n0", mapFile)), os.Remove(filepath.Join(dir, "n1", mapFile))))
 			}
 			r.restart(0, 1)
+			r.finalize(0, 1)
 			r.vouchUntilReady(0, 1)
 			r.until(func() bool { return !heard || r.incarnationOfN2() == unpublished })
 			abandoned := r.cfgs[2]

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -44,7 +43,10 @@ type record struct {
 	Incarnation  uint64         `json:"incarnation,omitempty"`  // zero unless the folder has replaced another
 	Replacements []cluster.Node `json:"replacements,omitempty"` // that Map lacks; see [admitter.publishReplacements]
 
-	current *cluster.Map // Map with Replacements in it; see [record.setMap]
+	// LeastLevel is in force whatever Map says, until the controller has stored it there; see outdated.go.
+	LeastLevel cluster.Level `json:"least_level,omitempty"`
+
+	current *cluster.Map // Map with Replacements and LeastLevel in it; see [record.setMap]
 
 	pin cluster.Level // see [storedRecord]
 
@@ -114,10 +116,22 @@ func (k *recordKeeper) loadRecord(used bool) error {
 	if mapErr != nil && spareErr == nil {
 		k.log.Warn("starting from an older map", "err", mapErr)
 	}
+	outdated := r.outdated()
+	if outdated {
+		known := k.record.Load() // see [server.openOutdated]
+		if known == nil {
+			return errors.New("the folder's level could not be read at first; start the node again")
+		}
+		r.raise(known.LeastLevel)
+	}
 	switch {
-	case mayBeReadLater(mapErr):
-		// It stays until a newer map than the spare's comes.
-	case mapErr != nil || spareErr != nil:
+	case mayBeReadLater(mapErr): // it stays until a newer map than the spare's comes
+		if outdated {
+			if err := k.writeRecord(&r, identityFile); err != nil {
+				return err
+			}
+		}
+	case mapErr != nil || spareErr != nil || outdated:
 		return k.setRecord(r)
 	}
 	k.record.Store(&r)
@@ -172,6 +186,9 @@ func (k *recordKeeper) adopt(m *cluster.Map) {
 	}
 	changed := m.Settings != r.Map.Settings
 	k.recent.add(r.Map)
+	if m.CurrentLevel() < cluster.OldestLevel { // as from a recovery of the placement group
+		r.LeastLevel = r.current.Level
+	}
 	r.setMap(m, r.current.Nodes) // a map that lacks a replacement does not undo it
 	k.useRecord(&r)
 	if changed {
@@ -201,8 +218,11 @@ func (me *identity) whyStop(r *record) error {
 	} else if r.replaced() {
 		return me.errReplaced()
 	}
-	return cmp.Or(r.Map.CurrentLevel().Check(), max(r.Map.CurrentLevel(), r.pin).Check())
+	return r.checkLevel()
 }
+
+// checkLevel fails if r is too new for this release. For one that is too old, see outdated.go.
+func (r *record) checkLevel() error { return max(r.Map.Level, r.pin, cluster.OldestLevel).Check() }
 
 // keepMap saves each new map, apart from [recordKeeper.adopt] so that a stalled disk
 // holds up nobody. An older map on disk is merely out of date.

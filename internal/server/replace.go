@@ -26,7 +26,7 @@ func (ad *admitter) admitEmpty(ctx context.Context, app application) (admission,
 	case r.FoundingPlan != nil && r.FoundingPlan.Folders[n.Name] == n.Folder:
 		return admission{Map: r.Map, FoundingPlan: r.FoundingPlan}, nil
 	}
-	if err := app.Levels.Check(r.Map.CurrentLevel()); err != nil {
+	if err := app.Levels.Check(r.current.CurrentLevel()); err != nil {
 		return admission{Refusal: err.Error()}, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, workTimeout) // so that no survey is acted on after a long pause
@@ -49,7 +49,7 @@ func (ad *admitter) admitEmpty(ctx context.Context, app application) (admission,
 		// A late application, from a process that has stopped, must not end the folder that runs now.
 		runs := replaces(read, n) && ad.runsAsListed(ctx, n)
 		return func(m *cluster.Map) (*cluster.Map, error) {
-			if err := app.Levels.Check(m.CurrentLevel()); err != nil {
+			if err := app.Levels.Check(max(m.Level, r.current.Level)); err != nil {
 				return nil, err
 			}
 			if replaces(m, n) {
@@ -122,6 +122,7 @@ func (me *identity) errReplaced() error {
 // higher incarnations. Of two listings of one incarnation, the later is taken.
 func (r *record) setMap(published *cluster.Map, listings []cluster.Node) {
 	r.Map, r.current, r.Replacements = published, published.Clone(), nil
+	r.current.Level = max(published.Level, r.LeastLevel)
 	for i, listed := range published.Nodes {
 		n := listed
 		for _, x := range listings {

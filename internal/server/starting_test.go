@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/tallyhoe/verdict/client"
-	"github.com/tallyhoe/verdict/internal/storage/store"
 	"github.com/tallyhoe/verdict/internal/sys/arena"
 )
 
@@ -22,12 +21,9 @@ func TestAMemberThatIsStartingDoesNotSayThatItHasNoCluster(t *testing.T) {
 	guards, err := cfg.security()
 	r.must(err)
 	s := &server{identity: identity{cfg: cfg, log: slog.New(slog.DiscardHandler), admitted: make(chan struct{})}, wired: make(chan struct{}), fail: func(error) {}}
-	s.store, _, err = store.Open(cfg.Data, store.Options{Memory: arena.New(), Logger: s.log})
-	r.must(err)
-	defer s.store.Close()
-	closePorts, err := s.open(guards)
-	r.must(err)
-	defer closePorts()
+	s.memory = arena.New()
+	r.must(s.open(t.Context(), guards))
+	defer s.close()
 	defer s.stop(0)
 
 	err = r.admin(0, "status", nil)

@@ -30,6 +30,19 @@ type UpgradeNode struct {
 	Release cluster.Release `json:"release,omitzero"`
 }
 
+// A FinalizeRequest is the argument of the verb upgrade-finalize.
+type FinalizeRequest struct {
+	Gone []string `json:"gone,omitempty"` // lost nodes, which a cluster with outdated folders need not count
+}
+
+// refusal returns u's obstacles as an error, or nil if there are none.
+func (u Upgrade) refusal() error {
+	if len(u.Obstacles) == 0 {
+		return nil
+	}
+	return fmt.Errorf("the cluster stays at level %d, and nothing has changed. %s", u.Level, strings.Join(u.Obstacles, ". "))
+}
+
 func upgradeOf(status Status) Upgrade {
 	u := Upgrade{Level: status.Level, Target: status.Level}
 	for _, n := range status.Nodes {
@@ -57,18 +70,18 @@ func (in *inspector) upgradeStatus(ctx context.Context, _ none) (Upgrade, error)
 	return upgradeOf(statusOf(in.cached(), found)), nil
 }
 
-func (e *mapEditor) finalizeUpgrade(ctx context.Context, _ none) (Upgrade, error) {
+func (e *mapEditor) finalizeUpgrade(ctx context.Context, _ FinalizeRequest) (Upgrade, error) {
 	found := e.surveys.fullSurvey(ctx)
+	if u := upgradeOf(statusOf(e.cached(), found)); u.Target == u.Level {
+		return u, nil
+	}
 	a, err := e.placement.awaitLoad(ctx) // no folder is pinned while the map could not be changed
 	if err != nil {
 		return Upgrade{}, fmt.Errorf("nothing has changed: %w", err)
 	}
 	u := upgradeOf(statusOf(a.m, found))
-	if len(u.Obstacles) > 0 {
-		return u, fmt.Errorf("the cluster stays at level %d, and nothing has changed. %s", u.Level, strings.Join(u.Obstacles, ". "))
-	}
-	if u.Target == u.Level {
-		return u, nil
+	if err := u.refusal(); err != nil || u.Target == u.Level {
+		return u, err
 	}
 	if err := e.raiseLevel(ctx, a.m.Nodes, u.Target); err != nil {
 		return u, fmt.Errorf("the upgrade is not finalized, but some folders may refuse the earlier release already, so run this again: %w", err)

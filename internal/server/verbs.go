@@ -42,8 +42,8 @@ func (s *server) adminVerbs() verbs {
 		"backup-cut":  memberVerb(s, s.backups.findCut),
 		"backup-keep": memberVerb(s, s.backups.keepCut),
 
-		"upgrade-status":   memberVerb(s, s.inspector.upgradeStatus),
-		"upgrade-finalize": memberVerb(s, s.editor.finalizeUpgrade),
+		"upgrade-status":   s.unlessOutdated(memberVerb(s, s.inspector.upgradeStatus), verb(s.upgrader.status)),
+		"upgrade-finalize": s.unlessOutdated(memberVerb(s, s.editor.finalizeUpgrade), verb(s.upgrader.finalize)),
 
 		"restore-plan":  verb(s.founder.planRestore),
 		"restore-load":  verb(s.forwardPiece),

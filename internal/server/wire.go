@@ -12,10 +12,11 @@ import (
 // wire makes the parts that an empty node needs too.
 func (s *server) wire() {
 	me := &s.identity
-	s.keeper = recordKeeper{identity: me, store: s.store, fail: s.fail, unsaved: make(chan struct{}, 1), news: make(chan struct{}, 1)}
+	s.keeper = recordKeeper{identity: me, fail: s.fail, unsaved: make(chan struct{}, 1), news: make(chan struct{}, 1)}
 	s.calls = caller{identity: me, names: s.names, own: s.peerVerbs()}
 	s.joiner = joiner{identity: me, calls: &s.calls, admit: s.admit, fail: s.fail}
 	s.founder = founder{identity: me, calls: &s.calls}
+	s.upgrader = upgrader{identity: me, calls: &s.calls, finalized: make(chan struct{}, 1)}
 }
 
 // A member is the parts that need a running node.

@@ -337,7 +337,7 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [cuts-2. Four kinds of long cut went unnoticed](cuts-2-long-cuts-went-unnoticed.md)
 - [cuts-3. A script past a limit on depth left half a transaction](cuts-3-a-deep-script-left-half-a-transaction.md)
 - [data-1. One committed transaction killed its group's replicas at every start](data-1-a-transaction-killed-its-replicas-at-every-start.md)
-- [data-2. A pipeline through the proxy ran past the memory limit](data-2-a-sequence-ran-past-the-memory-limit.md) **open**
+- [data-2. A pipeline through the proxy ran past the memory limit](data-2-a-sequence-ran-past-the-memory-limit.md)
 - [data-3. Watching an absent key took a transaction past the leader's bounds](data-3-unforeseen-work-counted-as-free.md)
 - [data-4. One small transaction stalled its group for seconds](data-4-a-small-transaction-stalled-its-group.md)
 - [data-5. A refused command did not abort its transaction](data-5-half-a-transaction.md)
@@ -442,7 +442,7 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [java-1. A large write from the Java example had no timeout](java-1-a-large-write-had-no-timeout.md)
 - [instant-7. A backup of different instants exited with 0](instant-7-a-backup-of-different-instants-exited-with-0.md)
 - [K1. The originals of three moved folders served at once, without a committed write](K1-three-moved-folders-served-at-once.md)
-- [K9. A deposed leader said `no-room` of a committed ID](K9-a-deposed-leader-said-no-room.md) **open**
+- [K9. A deposed leader said `no-room` of a committed ID](K9-a-deposed-leader-said-no-room.md)
 - [K12. `DBSIZE` was wrong in two old libraries](K12-dbsize-in-two-old-libraries.md) **open**
 - [K13. Time was lost when leaders died before their first stamps](K13-a-trimmed-log-renamed-its-stamp.md)
 - [K15. Suspicions of wrong answers that were never settled](K15-suspicions-that-were-never-settled.md)
@@ -516,7 +516,7 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [reports-3. Readers that had hung up kept their memory](reports-3-readers-that-had-gone.md)
 - [reports-4. With no room for outcomes, a lock library could not release its lock](reports-4-a-lock-could-not-be-released.md)
 - [reports-6. `math.random` repeated across calls](reports-6-random-numbers-repeated.md)
-- [roll-1. After `finalize`, d0d74786 can panic on a folder instead of giving its reason](roll-1-the-previous-release-panics-on-a-newer-log.md) **open**
+- [roll-1. After `finalize`, d0d74786 can panic on a folder instead of giving its reason](roll-1-the-previous-release-panics-on-a-newer-log.md)
 - [roll-2. At the memory limit, a locked cart without notes cannot be finished](roll-2-a-locked-cart-needs-room-for-its-notes.md) **open**
 - [room-1. A write that deleted a key and set it again passed for a release](room-1-a-release-that-freed-nothing.md)
 - [room-2. In a shortage, a gateway with a slow clock could release nothing](room-2-a-slow-clock-could-release-nothing.md) **open**

@@ -12,10 +12,10 @@ The leader also cuts a sequence wherever the replicas may stop it, where it used
 
 **Considered, and not built.** A rule by which each replica ends the sequence. That needs a level, and a second copy of the rule in the forecast.
 
-**Not mended.** A folder in which d0d74786 has committed such a sequence holds that data. Its nodes need enough memory for it, or the cluster a restore.
+**Old folders.** A folder in which d0d74786 has committed such a sequence holds that data. Its nodes need enough memory for it, or the cluster a restore.
 The entry must keep its result, since a replica may have answered, and keys cannot share a value's memory. In two runs of the script against d0d74786, 256 copies committed, and those folders opened under the same limit.
 
-**Expected to fail:** TestAnOldEntryOfCopiesIsAppliedInLittleMemory
+**Ended** with [212](../212-no-client-below-level-10.md): no such leader can be in a cluster with today's nodes, so none of them is sent more than it can hold. What a stopped folder holds already is data, and all data must fit in memory.
 
 **Cost.** A pipeline of large copies takes a round for each 16 MiB.
 

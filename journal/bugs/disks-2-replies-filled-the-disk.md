@@ -16,5 +16,6 @@
 Small deltas would take more room than the log that they cover, since they hold both the values and the replies. Deleting the old snapshot first would lose the replica in a power cut, and a majority would do it at once.
 What is left to try is to fetch the state from a member that has room, in place of the node's own. That does not help where most nodes are so, as in a later run with two of three.
 In that run, lending the snapshots room on another disk for one start made the cluster serve again, also once they were back on the old volumes. That takes an operator, so it is no fix.
+Since [212](../212-no-client-below-level-10.md), d0d74786 cannot do this beside today's nodes. But its folders must still open, so the case of a stopped one stays.
 
 **Expected to fail:** TestAStartCutsALogThatHasTakenItsSnapshotsRoom

@@ -78,7 +78,7 @@ def elect_and_fence_all(s: Any, p: Any, q: Any) -> None:
 
 @action
 def raise_fence(s: Any, p: Any, index: Any) -> None:
-    """Replica.foldFences, a full list in Proof.Raise, hearsay, or the start of another replica below level 10."""
+    """Replica.foldFences, a full list in Proof.Raise, or hearsay."""
     s.fence[p] = larger(s.fence[p], index)
 
 

@@ -20,10 +20,14 @@ node=$!
 until ../verdict init --groups 2; do sleep 0.2; done
 until [[ $(cli SET '{a}padding' '') == OK ]]; do sleep 0.2; done
 
+new_id() {
+	python3 -c 'import time, os, uuid; b = bytearray(int(time.time() * 1000).to_bytes(6, "big") + os.urandom(10)); b[6], b[8] = 0x70, 0x80; print(uuid.UUID(bytes=bytes(b)))'
+}
+
 # request sends a write with a new ID, and lists that ID in the file "requests".
 request() {
 	local id
-	id=$(python3 -c 'import time, os, uuid; b = bytearray(int(time.time() * 1000).to_bytes(6, "big") + os.urandom(10)); b[6], b[8] = 0x70, 0x80; print(uuid.UUID(bytes=bytes(b)))')
+	id=$(new_id)
 	[[ $(cli REQ "$id" "$@") == committed* ]]
 	echo "$id" >>requests
 }
@@ -48,6 +52,16 @@ sell() {
 		request RESERVE '{a}pool' "held$1" 3 PX 3000000000000
 		request EVAL "return {redis.call('INCR', KEYS[1]), 'from a script'}" 1 '{a}scripted'
 	fi
+	if ((format >= 10)); then
+		request SET "{a}$1:seat1" eve NX GET # it loses, with a reply that misleads
+		request TXN THEN RESERVE '{a}retyped' t 1 PX 9 LIMIT 1 DEL '{a}retyped' SET '{a}retyped' "$1" DEL '{a}retyped'
+		request EVAL "redis.call('SET', KEYS[1], math.random(1e9)) return redis.call('COPY', KEYS[1], KEYS[2], 'REPLACE')" 2 '{a}drawn' '{a}copied'
+		printf '%s\n' "WATCH {b}absent" MULTI "SETRANGE {b}patched $1 x" EXEC "WATCH {b}absent$1" | cli >/dev/null
+		printf 'INCR {b}sequenced\r\nGET {b}sequenced\r\n%.0s' {1..10} | cli --pipe >/dev/null
+		id=$(new_id)
+		[[ $(cli CANCEL '{a}count' "$id") == not-applied* ]]
+		echo "$id" >>cancelled
+	fi
 }
 
 # Fills the log until both groups have been saved.
@@ -70,4 +84,4 @@ sell 3 10
 ../verdict backup backup
 kill -9 $node
 wait $node || true
-python3 -m zipfile -c "$here/$format.zip" folder backup requests
+python3 -m zipfile -c "$here/$format.zip" ./*

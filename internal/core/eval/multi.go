@@ -1,7 +1,6 @@
 package eval
 
 import (
-	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/effect"
 	"github.com/tallyhoe/verdict/internal/model/value"
@@ -36,7 +35,7 @@ func (e *Evaluator) multi(w command.Write) value.Value {
 			return errTooMuchWork
 		}
 		beyond := t.beyond || v.Kind == value.TooLarge
-		if beyond && v.Failed() && t.rules.Level >= cluster.AbortLevel {
+		if beyond && v.Failed() && !t.rules.Level.Old() {
 			return value.ErrorOf("ERR the transaction changed nothing, because one of its commands is beyond what Verdict can do: " + v.Message())
 		}
 		v.Misleads = false // a proxy of an earlier release reads the elements

@@ -1,13 +1,15 @@
 package eval
 
 import (
+	"github.com/tallyhoe/verdict/internal/core/kv"
 	"github.com/tallyhoe/verdict/internal/model/command"
+	"github.com/tallyhoe/verdict/internal/model/effect"
 	"github.com/tallyhoe/verdict/internal/model/syntax"
 	"github.com/tallyhoe/verdict/internal/model/value"
 )
 
-// This file has the rules for a transaction in an entry from before level 8, which must do
-// what it did then. Its limits were tested beforehand, against bounds, and large replies had a cap.
+// This file serves only the replay of old entries, which must do what they did then; see cluster.Level.Old.
+// Before level 8, a transaction's limits were tested beforehand, against bounds, and large replies had a cap.
 
 const oldLargeReplies = 64 << 20 // bytes in a group
 
@@ -83,4 +85,19 @@ func (t *Tx) mayGrow(queue command.Queue) bool {
 		}
 	}
 	return false
+}
+
+// Fits reports whether each of the effects that needs its key would find it, if they were applied to view.
+func (e *Evaluator) Fits(view kv.View, effects effect.List) bool {
+	d := &e.tx.draft
+	d.reset(view)
+	for _, next := range effects {
+		if next.Kind.NeedsKey() && !d.get(next.Key).Present() {
+			return false
+		}
+		if !next.Kind.KeepsValue() {
+			d.add(next)
+		}
+	}
+	return true
 }

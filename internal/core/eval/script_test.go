@@ -87,7 +87,7 @@ func TestTheScriptsOfATransactionShareTheirLimits(t *testing.T) {
 		queue = queue.With(command.Queued{Write: script("eval", "for i = 1, 1e5 do end return redis.call('incr', KEYS[1])", "1 n")})
 	}
 	old := &group{Machine: machine.Of(kv.New(0, kv.Heap, 1))}
-	old.KV.Begin(1, 1, kv.Stamp{Time: epoch, Level: cluster.AbortLevel - 1, MarksSums: true})
+	old.KV.Begin(1, 1, kv.Stamp{Time: epoch, Level: 9, MarksSums: true})
 	for g, want := range map[*group]string{old: ":3", newGroup(): ":1"} {
 		if got := show(g.write(command.NewMulti(nil, nil, queue))); strings.Count(got, "500,000 steps") != 1 {
 			t.Errorf("got %s", got)

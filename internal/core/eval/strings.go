@@ -2,7 +2,6 @@ package eval
 
 import (
 	"github.com/tallyhoe/verdict/internal/core/kv"
-	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/effect"
 	"github.com/tallyhoe/verdict/internal/model/syntax"
@@ -71,7 +70,7 @@ func getSet(t *Tx, args [][]byte) value.Value {
 
 // judged returns a reply that tells whether the write has won, also to one who has only its ID.
 func (t *Tx) judged(reply value.Value, won bool) value.Value {
-	reply.Misleads = t.rules.Level >= cluster.WonLevel && !reply.Failed() && reply.Won() != won
+	reply.Misleads = !t.rules.Level.Old() && !reply.Failed() && reply.Won() != won
 	return reply
 }
 

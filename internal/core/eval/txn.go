@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"strconv"
 
-	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/effect"
 	"github.com/tallyhoe/verdict/internal/model/syntax"
@@ -85,7 +84,7 @@ func (t *Tx) check(w command.Write) (holds, mistyped bool, failure value.Kind) {
 			holds, failure = t.test(step)
 		case needsString(step.Op) && t.get(step.Key).Type != effect.String:
 			mistyped = true
-			if t.rules.Level < cluster.RetypeLevel {
+			if t.rules.Level.Old() {
 				failure = value.WrongType
 			}
 		}

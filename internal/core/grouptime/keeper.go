@@ -39,9 +39,7 @@ func (k *Keeper) HearStanding(s *message.Standing) {
 // Stamp returns the times for the next entry of self, which leads term.
 func (k *Keeper) Stamp(self cluster.ReplicaID, term uint64, members cluster.Members, p Progress, state *kv.State) kv.Stamp {
 	s := kv.Stamp{Time: k.Clock.Lead(self, members, state.Time())}
-	if max(k.w.Level, state.Rules().Level) >= cluster.ExcessLevel {
-		s.Excess = k.Clock.Excess(self, members, state.Rules().Excess)
-	}
+	s.Excess = k.Clock.Excess(self, members, state.Rules().Excess)
 	k.Floor.Watch(p, state) // the process may have just woken
 	if k.Stopwatch.HasStamp() {
 		s.Floor, s.FloorHeld = k.Floor.floorAt(s.Time, state)

@@ -17,7 +17,7 @@ type clocks struct {
 // advance takes in the next entry's stamp, and reports whether the floor or the mark has risen.
 func (c *clocks) advance(at Stamp) (risen bool) {
 	// A new leader's node may not have heard yet that the cluster's level has risen.
-	if c.level < cluster.RisingLevel || at.Level > c.level {
+	if c.level.Old() || at.Level > c.level {
 		c.level = at.Level
 	}
 	c.time, c.excess = max(c.time, at.Time), at.Excess

@@ -155,3 +155,6 @@ func (s *State) Reject(id outcome.ID, w command.Write, why outcome.Reason) outco
 }
 
 func (s *State) ExpectWrite(w command.Write) { ExpectIn(s, w) }
+
+// level10 is the first whose entries are not [cluster.Level.Old].
+const level10 cluster.Level = 10

@@ -17,7 +17,7 @@ const (
 // A Lineage is a group's latest reigns, oldest first. It tells two histories apart when their entries are long gone.
 type Lineage []cluster.Reign
 
-// Lineage is empty below [cluster.LineageLevel]. It is good until the next entry.
+// Lineage is empty while the entries are [cluster.Level.Old]. It is good until the next entry.
 func (s *State) Lineage() Lineage { return s.lineage }
 
 // Latest returns the last reign, if there is one.

@@ -63,9 +63,9 @@ func TestHistoriesThatPartInTheirFirstReignContradictEachOther(t *testing.T) {
 	of := func(term uint64, times ...int64) Lineage {
 		s := New(0, Heap, 1)
 		defer s.Close()
-		s.Begin(1, 1, Stamp{Time: 1, Level: cluster.LineageLevel - 1})
+		s.Begin(1, 1, Stamp{Time: 1, Level: level10 - 1})
 		for i, at := range times {
-			s.Begin(term, uint64(i+2), Stamp{Time: at, Level: cluster.LineageLevel})
+			s.Begin(term, uint64(i+2), Stamp{Time: at, Level: level10})
 		}
 		return slices.Clone(s.Lineage())
 	}

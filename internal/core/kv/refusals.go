@@ -4,7 +4,6 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/model/room"
 )
@@ -20,7 +19,7 @@ import (
 //  1. A refused ID has a row, or is in its date's filter, or is dated below closedBelow, or it has expired.
 //  2. A closed date has no bucket of refusals. It has a threshold, unless it is below closedBelow.
 //
-// A threshold from before [cluster.RefusalLevel] stands for refusals too, so it closes its date.
+// A threshold from an old entry stands for refusals too, so it closes its date.
 
 // refusalDates is added to the dates of the buckets of refusals, which so come after those of brief IDs.
 const refusalDates = 2 * briefDates
@@ -44,7 +43,7 @@ const freeDates = 384
 
 // refusesByID reports whether this file applies to id.
 func (s *State) refusesByID(id outcome.ID) bool {
-	return s.level >= cluster.RefusalLevel && !id.Brief()
+	return !s.level.Old() && !id.Brief()
 }
 
 // closed reports whether id is void unless it has an outcome.
@@ -55,7 +54,7 @@ func (s *State) closed(id outcome.ID) bool {
 
 // surplusDates returns how many of the closed dates count as brief outcomes.
 func (s *State) surplusDates() int {
-	if s.level < cluster.RefusalLevel {
+	if s.level.Old() {
 		return 0
 	}
 	dates, _ := s.thresholds.search(briefDates)

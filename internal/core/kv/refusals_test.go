@@ -43,7 +43,7 @@ func TestNothingCommitsUnderARefusedID(t *testing.T) {
 			d.serial++
 			d.Apply(outcome.NewBriefID(d.Time(), 0, d.serial<<2), txnOf(set(seat(0), []byte("bb"), 0)), 0)
 		}
-		d.begin(Stamp{Short: room.Outcomes, Level: cluster.RefusalLevel - 1})
+		d.begin(Stamp{Short: room.Outcomes, Level: level10 - 1})
 		stock(t)
 		for range pick(t, "early", 0, 0, 3) {
 			fresh(t)
@@ -56,7 +56,7 @@ func TestNothingCommitsUnderARefusedID(t *testing.T) {
 			"entry": func(t *rapid.T) {
 				now := d.Time() + pick[int64](t, "wait", 0, 600, 4100)
 				short := pick(t, "kept", 0, room.Outcomes, room.Outcomes|room.Reserve) | pick(t, "brief", 0, room.OldBrief, room.OldBrief|room.Brief)
-				d.begin(Stamp{Time: now, Floor: now - 9000, Short: short, Level: pick(t, "level", cluster.RefusalLevel-1, cluster.RefusalLevel)})
+				d.begin(Stamp{Time: now, Floor: now - 9000, Short: short, Level: pick(t, "level", level10-1, level10)})
 			},
 			"reload": func(t *rapid.T) {
 				if base, _, _ := d.Unsaved(); base == 0 {
@@ -69,7 +69,7 @@ func TestNothingCommitsUnderARefusedID(t *testing.T) {
 				equal(t, "the brief outcomes' bytes", s.Use().Brief, d.Use().Brief)
 				d.State = s
 				d.MarkSaved(d.index)
-				d.begin(Stamp{Level: cluster.RefusalLevel - 1})
+				d.begin(Stamp{Level: level10 - 1})
 			},
 			"": func(t *rapid.T) {
 				for _, id := range ids {
@@ -134,7 +134,7 @@ func TestReleasesPassWhileNotEvenRefusalsHaveRoom(t *testing.T) {
 }
 
 func TestAStreamOfCancellationsBlocksNoRelease(t *testing.T) {
-	for level, want := range map[cluster.Level]outcome.Status{cluster.RefusalLevel - 1: outcome.NotApplied, cluster.RefusalLevel: outcome.Committed} {
+	for level, want := range map[cluster.Level]outcome.Status{level10 - 1: outcome.NotApplied, level10: outcome.Committed} {
 		d := newDriver(Heap)
 		const seats = 30
 		for i := range seats {
@@ -173,16 +173,16 @@ func TestAWriteThatSetsWhatItDeletesIsNoRelease(t *testing.T) {
 
 func TestTheLevelNeverFalls(t *testing.T) {
 	d := newDriver(Heap)
-	d.begin(Stamp{Level: cluster.RisingLevel - 1})
+	d.begin(Stamp{Level: level10 - 1})
 	equal(t, "the last release's format", bytes.HasPrefix(slices.Concat(chunksOf(d.State, ChunkSize)...)[numberSize:], []byte{headerTag, 8}), true)
-	d.begin(Stamp{Level: cluster.RisingLevel})
+	d.begin(Stamp{Level: level10})
 	d.reload(t)
 	var o Overlay
 	o.Reset(d.State)
-	o.Begin(d.index+1, Stamp{Level: cluster.RisingLevel - 1})
-	d.begin(Stamp{Level: cluster.RisingLevel - 1})
-	equal(t, "the state's level", d.Rules().Level, cluster.RisingLevel)
-	equal(t, "the overlay's level", o.Rules().Level, cluster.RisingLevel)
+	o.Begin(d.index+1, Stamp{Level: level10 - 1})
+	d.begin(Stamp{Level: level10 - 1})
+	equal(t, "the state's level", d.Rules().Level, level10)
+	equal(t, "the overlay's level", o.Rules().Level, level10)
 }
 
 func TestAFastClocksRefusalStopsNoOtherID(t *testing.T) {
@@ -196,7 +196,7 @@ func TestAFastClocksRefusalStopsNoOtherID(t *testing.T) {
 }
 
 func TestARefusedPlainWriteStaysRefusedWhenItWouldHaveBecomeARelease(t *testing.T) {
-	for _, level := range []cluster.Level{cluster.BriefFilterLevel - 1, cluster.BriefFilterLevel} {
+	for _, level := range []cluster.Level{level10 - 1, level10} {
 		d := newDriver(Heap)
 		full := room.OldBrief | room.Brief
 		d.begin(Stamp{Short: full, Level: level})
@@ -206,13 +206,13 @@ func TestARefusedPlainWriteStaysRefusedWhenItWouldHaveBecomeARelease(t *testing.
 			o, _ := d.Apply(id, release, 0)
 			equal(t, "the reason", o.Reason, outcome.NoRoom)
 			d.Apply(outcome.NewID(d.Time(), 2, 4), txnOf(set(seat(0), []byte("ann"), 0)), 0)
-			d.begin(Stamp{Time: d.Time() + 1100, Short: full, Level: cluster.BriefFilterLevel})
+			d.begin(Stamp{Time: d.Time() + 1100, Short: full, Level: level10})
 			d.Apply(outcome.NewBriefID(d.Time(), 3, 4), txnOf(set(seat(1), nil, 0)), 0)
 			counted := d.filterBytes
 			d.reload(t)
 			equal(t, "the bytes of filters", d.filterBytes, counted)
 			equal(t, "they are bounded", counted <= briefFilterDates*briefFilterIDs*bytesPerID, true)
-			d.begin(Stamp{Short: []room.Shortage{0, full}[i%2], Level: cluster.BriefFilterLevel})
+			d.begin(Stamp{Short: []room.Shortage{0, full}[i%2], Level: level10})
 		}
 	}
 }

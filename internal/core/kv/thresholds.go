@@ -6,7 +6,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/model/room"
 )
@@ -153,7 +152,7 @@ func (s *State) refuseByThreshold(id outcome.ID, void outcome.Reason, priority J
 	if t.minimum == Ordinary || priority(t.version) >= t.minimum {
 		return 0
 	}
-	if !found && s.level >= cluster.BriefFilterLevel {
+	if !found && !s.level.Old() {
 		t.refused = newFilter(briefFilterIDs)
 	}
 	if t.mayPassByEffects(id, priority) {

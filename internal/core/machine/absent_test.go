@@ -74,7 +74,7 @@ func TestAWatchOfAnAbsentKeyOutlastsTheMark(t *testing.T) {
 		{cluster.NewestLevel, 100, room.OldBrief, true},
 		{cluster.NewestLevel, 200, room.OldBrief, false},
 		{cluster.NewestLevel, 0, room.OldBrief | room.Brief, false},
-		{releasedLevel, 0, room.OldBrief, false},
+		{oldLevel, 0, room.OldBrief, false},
 	} {
 		s := newSolo(c.level)
 		watched := command.NewMulti(nil, s.watchAbsent("seat"), repeated("set seat ann", 1))

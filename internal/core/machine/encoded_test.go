@@ -41,7 +41,8 @@ func loaded(t *testing.T, chunks [][]byte) *kv.State {
 func TestASequenceWithAPartUnderItsOwnIDLeavesAStateThatLoads(t *testing.T) {
 	for _, part := range []command.Write{parsed("set", "k", "v"), command.NewVoid(outcome.Cancelled)} {
 		for _, oldLeader := range []bool{false, true} {
-			atBothLevels(t, func(t *testing.T, s *solo) {
+			for _, level := range []cluster.Level{oldLevel, cluster.OldestLevel, cluster.NewestLevel} {
+				s := newSolo(level)
 				id := s.newID()
 				e := s.entry().With(id, command.NewSequence(nil).WithPart(command.Part{ID: id, Write: part}))
 				if oldLeader {
@@ -49,7 +50,7 @@ func TestASequenceWithAPartUnderItsOwnIDLeavesAStateThatLoads(t *testing.T) {
 				} else {
 					s.propose(e)
 				}
-				if performed := s.commit().Result.N == 1; performed != (oldLeader && s.stamp.Level == releasedLevel) {
+				if performed := s.commit().Result.N == 1; performed != (oldLeader && s.stamp.Level == oldLevel) {
 					t.Errorf("performed is %v", performed)
 				}
 				want, _ := s.KV.Lookup(id, 0)
@@ -60,7 +61,7 @@ func TestASequenceWithAPartUnderItsOwnIDLeavesAStateThatLoads(t *testing.T) {
 				if got, _ := again.Lookup(id, 0); got != want {
 					t.Errorf("the outcome was %+v, and is now %+v", want, got)
 				}
-			})
+			}
 		}
 	}
 }
@@ -68,7 +69,7 @@ func TestASequenceWithAPartUnderItsOwnIDLeavesAStateThatLoads(t *testing.T) {
 // d0d74786 took the part for a resend, and so logged changes to a key that the part had deleted.
 func TestAnOldEntryWithEffectsThatDoNotFitIsApplied(t *testing.T) {
 	for _, kind := range []effect.Kind{effect.Delete, effect.Append, effect.SetDeadline} {
-		s := newSolo(releasedLevel)
+		s := newSolo(oldLevel)
 		id, version := s.newID(), s.KV.Version()
 		effects := effect.List{{Kind: effect.Put, Key: []byte("k")}, {Kind: kind, Key: []byte("big")}}
 		e := s.entry().With(id, command.NewSequence(nil).WithPart(command.Part{ID: id, Write: parsed("del", "big")}))
@@ -82,7 +83,7 @@ func TestAnOldEntryWithEffectsThatDoNotFitIsApplied(t *testing.T) {
 
 func TestTheOffsetsOfAnEntryDoNotWrap(t *testing.T) {
 	for _, oldLeader := range []bool{false, true} {
-		s := newSolo(releasedLevel)
+		s := newSolo(oldLevel)
 		e, replies := s.entry(), map[outcome.ID]string{}
 		for i := range 32 {
 			w, id := command.NewSequence(nil), s.newID()
@@ -121,7 +122,7 @@ func FuzzEncodedWrites(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, seed uint64, damage []byte) {
 		l, tw := writeSource{rand.New(rand.NewPCG(seed, 0)), valuesFor(1)}, newTwin(t)
-		level, now := oneOf(l, releasedLevel, cluster.NewestLevel), int64(epoch)
+		level, now := oneOf(l, cluster.OldestLevel, cluster.NewestLevel), int64(epoch)
 		ids := []outcome.ID{outcome.NewID(now, 0, 0)}
 		anyID := func() outcome.ID {
 			recent := oneOf(l, ids[max(len(ids)-4, 0):]...)

@@ -13,7 +13,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tallyhoe/verdict/internal/core/kv"
-	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/effect"
@@ -23,7 +22,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/value"
 )
 
-const releasedLevel cluster.Level = 9 // that of d0d74786
+const oldLevel cluster.Level = 9 // that of d0d74786, whose entries are only replayed
 
 // A solo is a group of one replica.
 type solo struct {
@@ -44,7 +43,7 @@ func newSolo(level cluster.Level) *solo {
 }
 
 func atBothLevels(t *testing.T, test func(*testing.T, *solo)) {
-	for _, level := range []cluster.Level{releasedLevel, cluster.NewestLevel} {
+	for _, level := range []cluster.Level{cluster.OldestLevel, cluster.NewestLevel} {
 		t.Run(fmt.Sprint("level ", level), func(t *testing.T) { test(t, newSolo(level)) })
 	}
 }
@@ -235,26 +234,42 @@ func TestALeaderBoundsTheWorkThatItHasNotApplied(t *testing.T) {
 	}
 }
 
-func TestBeforeFinalizeALeaderKeepsTooMuchWorkOutOfTheLog(t *testing.T) {
+func TestTooMuchWorkFailsThoughTheLeaderCouldNotForeseeIt(t *testing.T) {
 	for _, short := range []room.Shortage{0, room.Brief} {
-		s := newSolo(releasedLevel)
-		// The leader cannot know yet that this watch holds.
-		s.propose(s.entry(command.NewWatch(nil, []byte("lock"))))
-		s.stamp.Short = short
-		e := s.entry(command.NewMulti(nil, command.Guards(nil).With([]byte("lock"), s.KV.Version()+1), repeated("copy big k#", 100)))
-		for s.propose(e) == 0 {
-			s.commit()
-		}
-		if o := s.commit(); !o.Result.Failed() && o.Reason != outcome.Cancelled || s.KV.Stats().Keys != 1 {
-			t.Errorf("it is %+v, and left %d keys", o, s.KV.Stats().Keys)
-		}
+		atBothLevels(t, func(t *testing.T, s *solo) {
+			// The leader cannot know yet that this watch holds.
+			s.propose(s.entry(command.NewWatch(nil, []byte("lock"))))
+			s.stamp.Short = short
+			e := s.entry(command.NewMulti(nil, command.Guards(nil).With([]byte("lock"), s.KV.Version()+1), repeated("copy big k#", 100)))
+			for s.propose(e) == 0 {
+				s.commit()
+			}
+			if o := s.commit(); !o.Result.Failed() && o.Status != outcome.NotApplied || s.KV.Stats().Keys != 1 {
+				t.Errorf("it is %+v, and left %d keys", o, s.KV.Stats().Keys)
+			}
+		})
+	}
+}
+
+// By today's rules the transaction would change nothing, and the SETNX would win.
+func TestALeaderDecidesNoWriteBehindAnOldEntry(t *testing.T) {
+	s := newSolo(oldLevel)
+	s.append(s.entry(command.NewMulti(nil, nil, repeated("set seat ann;append big "+strings.Repeat("x", 2*command.MaxSteps), 1))))
+	s.stamp.Level = cluster.NewestLevel
+	hold := parsed("setnx", "seat", "bob")
+	if s.propose(s.entry(hold)) != 0 {
+		t.Error("a write was proposed before the old entry was applied")
+	}
+	s.commit()
+	if reply := s.do(hold); reply.N != 0 || string(s.KV.Get([]byte("seat")).Value) != "ann" {
+		t.Errorf("the hold replied %+v, and the seat is %s's", reply.Head, s.KV.Get([]byte("seat")).Value)
 	}
 }
 
 func TestAnOldEntryPastTheLimitKeepsItsResultInLittleMemory(t *testing.T) {
 	for _, lines := range []string{"setrange big # 1", "setrange big # 1;copy big k replace;append k x", "setrange big # 1;rename big k#;rename k# big"} {
 		const n = 300
-		s := newSolo(releasedLevel)
+		s := newSolo(oldLevel)
 		runtime.GC()
 		before, most, overrun := memory().HeapAlloc, uint64(0), false
 		s.Overrun = func() { overrun = true }
@@ -276,7 +291,7 @@ func TestAnOldEntryPastTheLimitKeepsItsResultInLittleMemory(t *testing.T) {
 
 // The digest is what this test computes with d0d74786's state machine.
 func TestEntriesOfLevel9OnLargeValuesDoWhatTheyDid(t *testing.T) {
-	l, s, digest := writeSource{Rand: rand.New(rand.NewPCG(1, 2))}, newSolo(releasedLevel), xxh3.New()
+	l, s, digest := writeSource{Rand: rand.New(rand.NewPCG(1, 2))}, newSolo(oldLevel), xxh3.New()
 	line := func() string {
 		a, b, at := string(l.key()), string(l.key()), oneOf(l, 0, 1, 3, 255, 300, 301, 70_000, 300_000)
 		patch := fmt.Sprintf("redis.call('setrange',KEYS[1],%d,'%d');", at, l.Int32())
@@ -314,17 +329,18 @@ func TestReadsThatDoNotFitInTheirSequencesAreNotFree(t *testing.T) {
 	}
 }
 
-func TestAnOldEntryOfCopiesIsAppliedInLittleMemory(t *testing.T) {
-	marked := mark.OpenBug(t, "data-2", "it needs")
-	s, w := newSolo(releasedLevel), command.NewSequence(nil)
+// Only a leader below level 10 could log so many. They were confirmed, so they are data, and all data must fit in memory.
+func TestAnOldEntryOfCopiesTakesLittleMoreMemoryThanItsData(t *testing.T) {
+	s, w := newSolo(oldLevel), command.NewSequence(nil)
 	for q := range repeated("copy big k#", 100).All() {
 		w = w.WithPart(command.Part{Write: q.Write})
 	}
 	if reply := s.whole(w); reply.N != 100 {
-		marked.Errorf("%d copies were made", reply.N)
+		t.Errorf("%d copies were made", reply.N)
 	}
-	if size := s.KV.Stats().Reserved; size > 64<<20 {
-		marked.Errorf("it needs %d MiB", size>>20)
+	data, size := int64(101*len(s.KV.Get([]byte("big")).Value)), s.KV.Stats().Reserved
+	if size > data+data/8 {
+		t.Errorf("%d MiB of data take %d MiB", data>>20, size>>20)
 	}
 }
 

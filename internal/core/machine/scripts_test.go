@@ -11,7 +11,7 @@ import (
 
 func TestRandomNumbersDifferBetweenCallsAndNotBetweenReplicas(t *testing.T) {
 	w := command.NewMulti(nil, nil, repeated("eval return(math.random(1e15)) 0", 2))
-	for level, want := range map[cluster.Level]int{releasedLevel: 1, cluster.NewestLevel: 500} {
+	for level, want := range map[cluster.Level]int{oldLevel: 1, cluster.NewestLevel: 500} {
 		leader, other := newSolo(level), newSolo(level)
 		drawn := map[int64]bool{}
 		for range 250 {
@@ -30,7 +30,7 @@ func TestRandomNumbersDifferBetweenCallsAndNotBetweenReplicas(t *testing.T) {
 }
 
 func TestATxnOfLevel9TestsTypesBeforeItsEffects(t *testing.T) {
-	s := newSolo(releasedLevel)
+	s := newSolo(oldLevel)
 	s.do(parsed("poollimit", "p", "5"))
 	if reply := s.whole(queued("txn then del p set p closed").Write); reply.Kind != value.WrongType {
 		t.Errorf("it replied %+v", reply)

@@ -80,7 +80,7 @@ func TestAForecastThatFollowsKnowsWhatIsRefused(t *testing.T) {
 	checked := 0
 	for seed := range uint64(150) {
 		l, tw := writeSource{rand.New(rand.NewPCG(seed, 1)), valuesFor(1)}, newTwin(t)
-		stamp := kv.Stamp{Time: epoch, MarksSums: true, Level: oneOf(l, releasedLevel, cluster.NewestLevel, cluster.NewestLevel)}
+		stamp := kv.Stamp{Time: epoch, MarksSums: true, Level: oneOf(l, cluster.OldestLevel, cluster.NewestLevel, cluster.NewestLevel)}
 		ids := []outcome.ID{outcome.NewID(epoch, 1, 1)}
 		for range 100 {
 			stamp.Time += oneOf[int64](l, 0, 1, 20, 300)
@@ -90,7 +90,7 @@ func TestAForecastThatFollowsKnowsWhatIsRefused(t *testing.T) {
 			e := NewEntry(nil, 1)
 			for range oneOf(l, 1, 3, 8) {
 				id := oneOf(l, outcome.NewID, outcome.NewBriefID)(stamp.Time-oneOf[int64](l, 0, 0, 0, 5000, 70_000), l.Uint64(), l.Uint64())
-				if again := oneOf(l, ids[max(len(ids)-30, 0):]...); l.IntN(4) == 0 && !again.Brief() && stamp.Level > releasedLevel {
+				if again := oneOf(l, ids[max(len(ids)-30, 0):]...); l.IntN(4) == 0 && !again.Brief() {
 					id = again
 				}
 				ids, e = append(ids, id), e.With(id, l.anyWrite(tw.whole.KV.Version()))

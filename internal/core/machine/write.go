@@ -4,11 +4,9 @@ import (
 	"cmp"
 	"fmt"
 	"iter"
-	"slices"
 
 	"github.com/tallyhoe/verdict/internal/core/eval"
 	"github.com/tallyhoe/verdict/internal/core/kv"
-	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/effect"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
@@ -65,7 +63,7 @@ func (m *Machine) write(o *outcome.Outcome, id outcome.ID, w command.Write, offs
 		var effects effect.Encoded
 		effects, reply = w.Decision()
 		m.decided = effects.AppendTo(m.decided[:0])
-		if s.Rules().Level < cluster.MeterLevel && !m.eval.Fits(s, m.decided) {
+		if s.Rules().Level.Old() && !m.eval.Fits(s, m.decided) {
 			reply = errMisjudged
 			m.decided = onlyVersions(m.decided)
 		}
@@ -102,19 +100,6 @@ func (m *Machine) priority(w command.Write, version uint64) kv.Priority {
 	m.work.add(&m.eval)
 	m.KV.TakeRoomForItems(roomOf(m.eval.Scripts()))
 	return p
-}
-
-// errMisjudged is for a write that a leader below [cluster.MeterLevel] has decided on a wrong forecast, so that its effects
-// cannot be applied. The replicas of that release stop at it, so nobody has been given the reply that the log holds.
-var errMisjudged = value.ErrorOf("ERR the leader misjudged this write, and nothing was changed; send it again under a new ID")
-
-// onlyVersions turns effects into ones that take the same versions, on which later decided writes count, and change no key.
-func onlyVersions(effects effect.List) effect.List {
-	effects = slices.DeleteFunc(effects, func(e effect.Effect) bool { return !e.Kind.TakesVersion() })
-	for i := range effects {
-		effects[i] = effect.Effect{Kind: effect.TakeToken}
-	}
-	return effects
 }
 
 // do is the one place where keys change.
@@ -245,7 +230,7 @@ func (m *Machine) perform(id outcome.ID, w command.Write, at outcome.Position) (
 	transcript, room := make(command.Transcript, 0, len(w)), 0
 	for i, p := range w.Parts() {
 		if p.Query == nil {
-			if lacksRoom(p.Write, m.KV.RoomForItems()) || p.ID == id && m.KV.Rules().Level >= cluster.MeterLevel {
+			if lacksRoom(p.Write, m.KV.RoomForItems()) || p.ID == id && !m.KV.Rules().Level.Old() {
 				break
 			}
 			o, fresh := m.Write(cmp.Or(p.ID, command.PartID(id, i)), p.Write, at.Offset+1+uint16(i))

@@ -50,7 +50,7 @@ type Fetch struct {
 
 	Urgent bool
 
-	Follows Fingerprinted // the entry at After, from level 10
+	Follows Fingerprinted // the entry at After
 	Reign   cluster.Reign // as in [Raft]
 }
 

@@ -3,7 +3,7 @@ package message
 import "github.com/tallyhoe/verdict/internal/model/cluster"
 
 // Differs says that Replica, whose log reaches At or whose state is in Reign, has another history than its leader.
-// To that leader it is a report, and to Replica the order to stop. It is of level 10.
+// To that leader it is a report, and to Replica the order to stop.
 type Differs struct {
 	Replica cluster.ReplicaID
 	At      Fingerprinted
@@ -29,7 +29,7 @@ func (d *Differs) fields(c *codec) {
 	reignFields(c, &d.Reign)
 }
 
-// reignFields are of level 10. They come last, and are left out if they say nothing.
+// reignFields come last, and are left out if they say nothing.
 func reignFields(c *codec, r *cluster.Reign) {
 	if r.Term != 0 || c.decoding && len(c.buf) > 0 {
 		number(c, &r.Term)

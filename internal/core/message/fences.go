@@ -63,17 +63,14 @@ func (f Fences) With(other Fences) (_ Fences, news bool) {
 	return f, news
 }
 
-// fenceFields ends a message, unless that is of level 8.
 func fenceFields(c *codec, f *Fences, d *Doubt) {
-	if !c.decoding || len(c.buf) > 0 {
-		f.All.fields(c)
-		flag(c, &d.Proved)
-	}
+	f.All.fields(c)
+	flag(c, &d.Proved)
 }
 
 func hasOwnFenceFields(f *Fences, d *Doubt) bool { return len(f.Own) > 0 || d.ProvedTo != EntryID{} }
 
-// ownFenceFields are of level 10, and are left out if they say nothing and nothing follows.
+// ownFenceFields are left out if they say nothing and nothing follows.
 func ownFenceFields(c *codec, f *Fences, d *Doubt, followed bool) {
 	if followed || hasOwnFenceFields(f, d) || c.decoding && len(c.buf) > 0 {
 		d.ProvedTo.fields(c)

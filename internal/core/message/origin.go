@@ -127,7 +127,7 @@ type Forward struct {
 
 	Urgent bool // it is small, and goes in the control lane
 
-	// The stream's proposals up to serial Due may wait at the leader for DueIn at most. These are of [cluster.DueLevel].
+	// The stream's proposals up to serial Due may wait at the leader for DueIn at most.
 	Due   uint64
 	DueIn time.Duration
 }

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/core/fate"
-	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/flow"
 	"github.com/tallyhoe/verdict/internal/model/request"
@@ -93,7 +92,7 @@ func (ws *writes) backlogIsDue() bool {
 // That leaves three quarters of a timeout, for the entries that are under way and then for its own.
 func (ws *writes) noteIfCaught(p *proposal) {
 	caught := ws.wasUnread(p.req) || p.req.Came-p.req.Queued < ws.view.elected
-	if caught && ws.w.Level >= cluster.DueLevel {
+	if caught {
 		timeout := max(ws.w.ElectionTimeout, leastBacklogTimeout)
 		ws.forward.Due, ws.forward.DueIn = ws.next, max(5*timeout/4-ws.w.Since(ws.view.elected), 0)
 	}

@@ -3,7 +3,6 @@ package origin
 import (
 	"github.com/tallyhoe/verdict/internal/core/fate"
 	"github.com/tallyhoe/verdict/internal/core/message"
-	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
 // A client cancels a write because that waits too long, so the cancellation must not wait in the same queue.
@@ -15,9 +14,7 @@ func (ws *writes) fastStream() uint64 { return ws.stream + 1 }
 
 // overtakeWithLast arranges that for the last proposal.
 func (ws *writes) overtakeWithLast() {
-	if ws.w.Level >= cluster.DueLevel {
-		ws.overtaking = append(ws.overtaking, ws.first+uint64(len(ws.queue))-1)
-	}
+	ws.overtaking = append(ws.overtaking, ws.first+uint64(len(ws.queue))-1)
 }
 
 func (ws *writes) sendOvertaking() {

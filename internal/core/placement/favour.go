@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -101,9 +100,6 @@ func (c candidates) favoured() (nodes []cluster.NodeID) {
 
 // PreferLeaders returns m with zone as the one whose nodes lead if they can. If zone is empty, none is preferred.
 func PreferLeaders(m *cluster.Map, zone string) (*cluster.Map, error) {
-	if m.CurrentLevel() < cluster.LeaderZoneLevel {
-		return nil, errors.New("the cluster is still at the level of a release that cannot prefer a zone; run 'verdict upgrade finalize' first")
-	}
 	if zone != "" && !slices.ContainsFunc(m.Nodes, func(n cluster.Node) bool { return n.Zone == zone }) {
 		return nil, fmt.Errorf("no node is in zone %q; 'verdict status' lists each node's zone", zone)
 	}

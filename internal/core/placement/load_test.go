@@ -117,14 +117,10 @@ func TestLeadersStayInThePreferredZoneWhileItHasAHealthyNode(t *testing.T) {
 	expect("once both are well", map[cluster.NodeID]float64{1: 30, 2: 30})
 }
 
-func TestAZoneIsPreferredOnlyIfItExistsAndEveryReleaseKnowsHow(t *testing.T) {
+func TestAZoneIsPreferredOnlyIfItExists(t *testing.T) {
 	c := newModel(t, []string{"a", "b", "c"}, 4, 3)
 	if _, err := PreferLeaders(c.m, "d"); err == nil {
 		t.Error("a zone without nodes is accepted")
-	}
-	c.m.Level = cluster.LeaderZoneLevel - 1
-	if _, err := PreferLeaders(c.m, "a"); err == nil {
-		t.Error("it is accepted before the upgrade is final")
 	}
 }
 

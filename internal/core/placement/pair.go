@@ -50,7 +50,7 @@ func (mv mover) shrinkage(extra cluster.NodeID) Step {
 // Without pairs, there may be no such way. And a group that needs a zone already does not wait for missing nodes to find one.
 func (mv mover) sparesZones(voters []cluster.NodeID) bool {
 	now := neededZones(mv.m, mv.seen.Members.VoterNodes())
-	mayPair := mv.m.CurrentLevel() >= cluster.PairLevel && min(mv.seen.Members.Size(), len(mv.intended)) >= cluster.BesidesPair
+	mayPair := min(mv.seen.Members.Size(), len(mv.intended)) >= cluster.BesidesPair
 	if !mayPair || len(now) > 0 && mv.incomplete {
 		return true
 	}

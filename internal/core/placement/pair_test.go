@@ -5,8 +5,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-
-	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
 func TestAGroupOutlivesAZoneAtEachStepOfAChangeOfSize(t *testing.T) {
@@ -14,7 +12,6 @@ func TestAGroupOutlivesAZoneAtEachStepOfAChangeOfSize(t *testing.T) {
 		r := rand.New(rand.NewPCG(seed, 0))
 		zones := strings.Split("abcabcabcabd", "")
 		c := newModel(t, zones, 1, 3+r.IntN(7))
-		c.m.Level = cluster.PairLevel
 		c.take(Resize(c.m, c.view(), 3+r.IntN(7), true))
 		g := c.m.Group(0)
 		if seed%2 == 0 { // it moves too

@@ -77,9 +77,9 @@ func (b *Ballot) Disprove(fences message.Fences) {
 }
 
 // Fences returns the fences that the voters must know before they witness the term's first entry.
-func (b *Ballot) Fences(members cluster.Members, level cluster.Level) (f message.Fences) {
+func (b *Ballot) Fences(members cluster.Members) (f message.Fences) {
 	at := message.EntryID{Term: b.term}
-	if b.fencesAll(members, level) {
+	if b.fencesAll(members) {
 		return message.Fences{All: at}
 	}
 	for _, id := range b.unproved() {
@@ -89,8 +89,8 @@ func (b *Ballot) Fences(members cluster.Members, level cluster.Level) (f message
 }
 
 // fencesAll reports whether a voter may have forgotten fences that the winner cannot tell it.
-func (b *Ballot) fencesAll(members cluster.Members, level cluster.Level) bool {
-	return len(b.unproved()) > 0 && (level < cluster.OwnFenceLevel || !Tally(members, b.cast(0)).knowsFences())
+func (b *Ballot) fencesAll(members cluster.Members) bool {
+	return len(b.unproved()) > 0 && !Tally(members, b.cast(0)).knowsFences()
 }
 
 // unproved returns the voters that have started without a [Proof].

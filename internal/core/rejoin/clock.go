@@ -61,9 +61,6 @@ func (s *Self) CheckClock(peer cluster.ReplicaID, doubt message.Doubt, wall int6
 	}
 	// A leader may have taken the proof, and only a fence takes it back.
 	fence := message.EntryID{Term: s.proof.trusted.Term, Index: s.proof.trusted.Index + 1}
-	if s.w.Level < cluster.OwnFenceLevel {
-		return message.Fences{All: fence}, true
-	}
 	return message.Fences{Own: []message.OwnFence{{Replica: s.id, At: fence}}}, true
 }
 

@@ -53,7 +53,7 @@ func NewGate(w *world.World, b *Ballot, members cluster.Members, barrier uint64)
 			s.Witnessed = barrier
 		}
 	}
-	if b.fencesAll(members, w.Level) {
+	if b.fencesAll(members) {
 		g.fenceAll()
 	}
 	return g
@@ -73,9 +73,6 @@ func (g *Gate) Hear(id cluster.ReplicaID, doubt message.Doubt, next uint64) *Rej
 	}
 	g.electors = slices.DeleteFunc(g.electors, func(elector cluster.ReplicaID) bool { return elector == id })
 	g.latest = max(g.latest+1, next)
-	if doubt.Unproved() && g.w.Level < cluster.OwnFenceLevel {
-		g.fenceAll()
-	}
 	return g.add(id, doubt)
 }
 
@@ -100,9 +97,6 @@ func (g *Gate) Disprove(fences message.Fences, next uint64) {
 			s.Barrier, g.latest = barrier, barrier
 		}
 	}
-	if g.latest == barrier && g.w.Level < cluster.OwnFenceLevel {
-		g.fenceAll()
-	}
 }
 
 // Fences returns the barriers that are fences, given the leader's term.
@@ -116,11 +110,6 @@ func (g *Gate) Fences(term uint64) (f message.Fences) {
 		}
 	}
 	return f
-}
-
-// Proving reports whether a start with a proof has been waiting, for less than limit.
-func (g *Gate) Proving(limit time.Duration) bool {
-	return slices.ContainsFunc(g.rejoiners, func(s *Rejoiner) bool { return s.waitsWithProof() && g.w.Since(s.heard) < limit })
 }
 
 // HasFenceIn reports whether a rejoiner waits for a fence that is above known, and no further than held.

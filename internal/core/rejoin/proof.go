@@ -21,14 +21,14 @@ import (
 // A quorum that counts a start without a proof has a majority besides that start, unless an operator has
 // vouched for it. So any majority of trusted and proved replicas has one that knows the fence, and says so.
 //
-// A higher fence is always safe. Below [cluster.OwnFenceLevel], every fence is for all replicas.
+// A higher fence is always safe.
 type Proof struct {
 	id      cluster.ReplicaID
 	fences  message.Fences
 	trusted message.EntryID // the end of its log at a time when it was trusted; zero if there was none
 }
 
-// firstFence is below every entry. It is not zero, which is what a release without fences sends.
+// firstFence is below every entry. It is not zero, so a replica that was never trusted has no proof.
 var firstFence = message.EntryID{Index: 1}
 
 // NewProof returns the proof that a sync mark has kept for id. saved is zero if there is no mark.

@@ -52,7 +52,7 @@ func (s *Self) StatedDoubt() message.Doubt { return s.WithProof(s.doubt) }
 // WithProof adds to doubt what the sync mark says now.
 func (s *Self) WithProof(doubt message.Doubt) message.Doubt {
 	doubt.Proved = s.Proved()
-	if doubt.Proved && s.w.Level >= cluster.OwnFenceLevel {
+	if doubt.Proved {
 		doubt.ProvedTo = s.proof.trusted
 	}
 	return doubt
@@ -126,12 +126,12 @@ func (s *Self) Fences() message.Fences { return s.proof.fences }
 // RaiseFences is [Proof.Raise]. If a fence has risen, call SaveProof before anything is sent.
 func (s *Self) RaiseFences(fences message.Fences) bool { return s.proof.Raise(fences) }
 
-// RenewProof lets the sync mark speak for a replica that is trusted. Below that level, a peer may keep no fence.
+// RenewProof lets the sync mark speak for a replica that is trusted.
 func (s *Self) RenewProof(last message.EntryID) {
 	if s.doubt.Trusted() {
 		s.withhold(false)
 	}
-	if s.doubt.Trusted() && s.w.Level >= cluster.SyncMarkLevel && s.proof.Renew(last) {
+	if s.doubt.Trusted() && s.proof.Renew(last) {
 		s.SaveProof()
 	}
 }

@@ -19,8 +19,6 @@ func (r *Replica) restartFeed() { r.feed.Restart(feed.After(r.sm.Applied.Index))
 
 // shareFeed has the members get from each other the older changes that readers want.
 func (r *Replica) shareFeed() {
-	if r.w.Level >= cluster.CursorNewsLevel {
-		r.feed.Announce(r.w.Self, r.sm.Members, r.w.Now.Running, r.w.ElectionTimeout)
-	}
+	r.feed.Announce(r.w.Self, r.sm.Members, r.w.Now.Running, r.w.ElectionTimeout)
 	r.feed.Fetch(r.w.Self, r.sm.Members, r.w.Now.Running, r.w.ElectionTimeout)
 }

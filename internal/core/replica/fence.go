@@ -13,9 +13,6 @@ import (
 // hearFences takes in the fences on a message, and discounts its sender's proof if this replica knows a later one for it.
 func (r *Replica) hearFences(fences message.Fences, from cluster.ReplicaID, sender *message.Doubt) {
 	r.raiseFences(fences)
-	if sender.Proved && sender.ProvedTo == (message.EntryID{}) { // as below cluster.OwnFenceLevel
-		sender.ProvedTo = fences.Of(from)
-	}
 	sender.Disprove(r.self.Fences().Of(from))
 }
 
@@ -58,5 +55,5 @@ func (r *Replica) foldFences() {
 // The leader's next append tells it.
 func (r *Replica) acksUnknownFence(in *message.Raft) bool {
 	held := message.EntryID{Term: r.state.Term, Index: in.Msg.GetIndex()}
-	return isAck(in.Msg) && in.Fences.All != (message.EntryID{}) && r.lead.gate.HasFenceIn(in.Fences, held)
+	return isAck(in.Msg) && r.lead.gate.HasFenceIn(in.Fences, held)
 }

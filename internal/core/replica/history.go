@@ -37,9 +37,7 @@ func (l *log) fingerprint(index uint64) uint64 {
 
 // addFingerprint gives an append or an acknowledgement the fingerprint of the entry that it names.
 func (r *Replica) addFingerprint(m *raftpb.Message) *raftpb.Message {
-	if r.w.Level >= cluster.FingerprintLevel {
-		m.RejectHint = new(r.log.fingerprint(m.GetIndex()))
-	}
+	m.RejectHint = new(r.log.fingerprint(m.GetIndex()))
 	return m
 }
 
@@ -89,7 +87,7 @@ func (r *Replica) turnsAway(member cluster.ReplicaID, e message.Fingerprinted) b
 	own, commit := r.log.id(e.Index), r.log.id(r.state.Commit)
 	var differs bool
 	switch {
-	case r.w.Level < cluster.FingerprintLevel || member == r.id || e.Term == 0 || e.Index < r.log.base.Index:
+	case member == r.id || e.Term == 0 || e.Index < r.log.base.Index:
 	case own == e.EntryID:
 		differs = r.log.hasNamesake(e)
 	default:
@@ -159,7 +157,7 @@ func (r *Replica) SaveFrozen() (more, done bool) {
 
 // sendForReceiver is net.send, but says in a fetch what that is to follow.
 func (r *Replica) sendForReceiver(to cluster.NodeID, body message.Body) {
-	if f, ok := body.(*message.Fetch); ok && r.w.Level >= cluster.FingerprintLevel {
+	if f, ok := body.(*message.Fetch); ok {
 		f.Follows, f.Reign = r.log.fingerprinted(f.After), r.reign()
 	}
 	r.net.send(to, body)

@@ -100,6 +100,10 @@ func (c *Cluster) start(ctx context.Context) error {
 		if err := c.found(ctx); err != nil {
 			return err
 		}
+	} else if c.cfg.Finalize {
+		if err := c.finalize(ctx); err != nil {
+			return err
+		}
 	}
 	if err := c.awaitMembers(ctx); err != nil {
 		return err
@@ -115,6 +119,15 @@ func (c *Cluster) start(ctx context.Context) error {
 	}
 	c.name = m.Cluster
 	return errors.Join(c.writeLayout(), c.writeManifest())
+}
+
+// finalize runs 'upgrade finalize' once every node listens.
+func (c *Cluster) finalize(ctx context.Context) error {
+	if err := c.await(ctx, c.Nodes(), "/healthz"); err != nil {
+		return err
+	}
+	_, err := c.Run(ctx, "upgrade", "finalize")
+	return err
 }
 
 // foundingName is the founders' --cluster. Later starts get the random name, since local clusters reuse each other's ports.

@@ -34,6 +34,8 @@ type Config struct {
 	Backup  string // a file to found the cluster from, which must have as many Groups
 	Regroup bool   // unless this is set
 
+	Finalize bool // a cluster that is resumed is upgraded, if its nodes wait for that
+
 	// A cluster that is resumed keeps those of its settings that are zero here.
 	ElectionTimeout time.Duration // 200 ms
 	Grace           time.Duration // serve's default

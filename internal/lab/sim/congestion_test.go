@@ -131,16 +131,8 @@ func TestSmallWritesPassABurstOfLargeOnes(t *testing.T) {
 	}
 }
 
-// Origins say which writes are due only at this level.
-func (s *stage) reachDueLevel() {
-	s.level = cluster.DueLevel
-	s.publish(1)
-	s.pass(timeout)
-}
-
 func TestALeaderLogsOnlyTheCaughtValuesThatItsLinksCarryInTime(t *testing.T) {
 	tellTimes(t, 3, 5, func(s *stage) {
-		s.reachDueLevel()
 		s.failOverWith(24, 1<<20, 64*time.Nanosecond)
 		s.reached("forward.held-back")
 	})

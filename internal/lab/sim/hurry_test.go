@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
 
@@ -15,7 +14,6 @@ import (
 // tellWithRests has the nodes rest after long scripts, as real ones do.
 func tellWithRests(t *testing.T, story func(*stage)) {
 	tellTimes(t, 1, 3, func(s *stage) {
-		s.level = cluster.DueLevel
 		s.publish(1)
 		for _, n := range s.nodes {
 			n.process.world.RestEnds = new(atomic.Int64)

@@ -20,7 +20,7 @@ func drawLostMinorityShape(dice *rand.Rand) shape {
 	sh := drawShape(dice)
 	sh.replicas = pick(dice, 2, 3, 3, 4, 5, 5, 5, 7)
 	sh.nodeCount, sh.groupCount, sh.badClocks, sh.attended = sh.replicas+2, 1, 0, false
-	sh.bootClocks, sh.syncMarks, sh.noReboots, sh.level = true, true, true, max(cluster.OwnFenceLevel, cluster.PairLevel)
+	sh.bootClocks, sh.syncMarks, sh.noReboots = true, true, true
 	return sh
 }
 

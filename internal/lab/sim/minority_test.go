@@ -29,7 +29,7 @@ func TestAnotherStartDoesNotEndTheProofOfAVoterThatIsDown(t *testing.T) {
 		"a rebooted voter": func(s *stage) *node { s.c.reboot(); return s.c },
 	} {
 		t.Run(name, func(t *testing.T) {
-			tellWithMarksAt(t, cluster.OwnFenceLevel, 5, func(s *stage) {
+			tellWithMarks(t, 5, func(s *stage) {
 				s.c.crash(true)
 				s.d.crash(true)
 				newcomer := prepare(s)
@@ -122,7 +122,7 @@ func TestOneOfTwoVotersCatchesAFolderThatHasRunElsewhere(t *testing.T) {
 }
 
 func TestABareMajorityServesThroughAReboot(t *testing.T) {
-	tellWithMarksAt(mark.OpenBug(t, "K18", "expected that a rejoins"), cluster.NewestLevel, 5, func(s *stage) {
+	tellWithMarks(mark.OpenBug(t, "K18", "expected that a rejoins"), 5, func(s *stage) {
 		for _, n := range []*node{s.c, s.d, s.a} {
 			n.crash(true)
 		}
@@ -186,7 +186,7 @@ func TestAWrongClockAndAnotherFaultEndNoProof(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			tellWithMarksAt(t, cluster.OwnFenceLevel, 5, func(s *stage) {
+			tellWithMarks(t, 5, func(s *stage) {
 				s.d.crash(true)
 				story(s)
 				s.within(grace, "a rejoins", func() bool { return s.a.replica(0).Trusted })
@@ -198,7 +198,7 @@ func TestAWrongClockAndAnotherFaultEndNoProof(t *testing.T) {
 
 // Each new leader takes the learner for a new start.
 func TestALearnerThatIsCatchingUpDoesNotEndTheProofOfAFormerLeader(t *testing.T) {
-	tellWithMarksAt(t, cluster.OwnFenceLevel, 5, func(s *stage) {
+	tellWithMarks(t, 5, func(s *stage) {
 		s.c.crash(true)
 		s.d.crash(true)
 		s.net.dropIf = func(_, to cluster.NodeID, m *message.Message) bool {

@@ -11,7 +11,6 @@ import (
 	"github.com/tallyhoe/verdict/internal/core/kv"
 	"github.com/tallyhoe/verdict/internal/core/message"
 	"github.com/tallyhoe/verdict/internal/lab/mark"
-	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
 func TestAnEntryThatDoesNotFitStopsOnlyItsReplica(t *testing.T) {
@@ -69,7 +68,7 @@ func (s *stage) spoilLastEntry() (index uint64) {
 
 // The next leader commits an entry of the old term. A follower that has applied no more than that is of the same history.
 func TestADeposedLeaderDoesNotTakeALaterCommitForAnotherHistory(t *testing.T) {
-	tellWithMarksAt(t, cluster.FingerprintLevel, 5, func(s *stage) {
+	tellWithMarks(t, 5, func(s *stage) {
 		s.loseRaft(raftpb.MsgAppResp)
 		s.req(s.leader, s.incr(0))
 		s.moment()

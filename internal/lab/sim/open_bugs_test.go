@@ -46,7 +46,6 @@ func TestVerdictsArePromptWithLargeValuesPending(t *testing.T) {
 // The links carry 50 Mbit/s.
 func TestVerdictsArePromptWithManyHoldsPendingOnTheNarrowestLinks(t *testing.T) {
 	tell(mark.OpenBug(t, "history-13", lateVerdict), 5, func(s *stage) {
-		s.reachDueLevel()
 		s.failOverWith(80_000, 384, 160*time.Nanosecond)
 	})
 }
@@ -54,7 +53,6 @@ func TestVerdictsArePromptWithManyHoldsPendingOnTheNarrowestLinks(t *testing.T) 
 // The links carry 50 Mbit/s.
 func TestVerdictsArePromptWithLargeValuesPendingOnTheNarrowestLinks(t *testing.T) {
 	tell(mark.OpenBug(t, "history-12", lateVerdict), 5, func(s *stage) {
-		s.reachDueLevel()
 		s.failOverWith(24, 1<<20, 160*time.Nanosecond)
 	})
 }
@@ -185,8 +183,9 @@ func playSeed(t mark.Test, seed uint64) {
 	}
 }
 
+// The seed showed K9 while its cluster began below level 10.
 func TestBeforeFinalizeADeposedLeaderDoesNotSayNoRoomOfACommittedID(t *testing.T) {
-	playSeed(mark.OpenBug(t, "K9", "not-applied no-room .* but the log says {Status:committed"), 5028997)
+	playSeed(t, 5028997)
 }
 
 func TestALeaderThatIsLeftWithOneWayLinksGivesPromptVerdicts(t *testing.T) {

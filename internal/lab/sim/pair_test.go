@@ -4,14 +4,13 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/command"
 )
 
 func TestRandomRunsWithPairs(t *testing.T) {
 	draw := func(dice *rand.Rand) shape {
 		sh := drawShape(dice)
-		sh.nodeCount, sh.level = sh.replicas+3, cluster.PairLevel
+		sh.nodeCount = sh.replicas + 3
 		return sh
 	}
 	play := func(s *sim) { s.playSpells(s.interruptedPair, s.interruptedPair, s.interruptedPair, s.storm) }

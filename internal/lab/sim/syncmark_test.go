@@ -12,33 +12,27 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/command"
 )
 
-func withSyncMarks(level cluster.Level, draw func(*rand.Rand) shape) func(*rand.Rand) shape {
+func withSyncMarks(draw func(*rand.Rand) shape) func(*rand.Rand) shape {
 	return func(dice *rand.Rand) shape {
 		sh := draw(dice)
-		sh.bootClocks, sh.syncMarks, sh.level = true, true, level
+		sh.bootClocks, sh.syncMarks = true, true
 		return sh
 	}
 }
 
 func TestRandomRunsWithSyncMarks(t *testing.T) {
 	runSeedsOf(t, []script{
-		{"sync-marks", 132, withSyncMarks(cluster.SyncMarkLevel, drawShape), (*sim).playSyncMarks},
-		{"long-pause-with-sync-marks", 133, withSyncMarks(cluster.SyncMarkLevel, drawLongPauseShape), (*sim).playLongPause},
-		{"own-fences", 208, withSyncMarks(cluster.OwnFenceLevel, drawShape), (*sim).playSyncMarks},
-		{"long-pause-with-own-fences", 209, withSyncMarks(cluster.OwnFenceLevel, drawLongPauseShape), (*sim).playLongPause},
+		{"sync-marks", 132, withSyncMarks(drawShape), (*sim).playSyncMarks},
+		{"long-pause-with-sync-marks", 133, withSyncMarks(drawLongPauseShape), (*sim).playLongPause},
+		{"own-fences", 208, withSyncMarks(drawShape), (*sim).playSyncMarks},
+		{"long-pause-with-own-fences", 209, withSyncMarks(drawLongPauseShape), (*sim).playLongPause},
 	}, "rejoin.fences-folded", "mark.resumed", "spell.run-elsewhere", "spell.bare-restarts")
 }
 
-// tellWithMarks is tell on machines that stay up, and keep sync marks. It tells the story with both kinds of fence.
-func tellWithMarks(t *testing.T, replicas int, story func(*stage)) {
-	t.Parallel()
-	t.Run("one fence", func(t *testing.T) { tellWithMarksAt(t, cluster.SyncMarkLevel, replicas, story) })
-	t.Run("own fences", func(t *testing.T) { tellWithMarksAt(t, cluster.OwnFenceLevel, replicas, story) })
-}
-
-func tellWithMarksAt(t mark.Test, level cluster.Level, replicas int, story func(*stage)) {
+// tellWithMarks is tell on machines that stay up, and keep sync marks.
+func tellWithMarks(t mark.Test, replicas int, story func(*stage)) {
 	tellFromFounding(t, 10, replicas, replicas+1, func(s *stage) {
-		s.syncMarks, s.level = true, level
+		s.syncMarks = true
 		s.publish(1)
 		s.raiseCurtain()
 		s.commit(s.leader)

@@ -52,8 +52,8 @@ func TestADeposedLeaderShowsNoHoldThatRanOutBeforeIt(t *testing.T) {
 // commitNoFurther holds the commit index back for a while, as slow disks might.
 func (s *stage) commitNoFurther(index uint64) {
 	s.net.dropIf = func(_, _ cluster.NodeID, m *message.Message) bool {
-		if raft, ok := m.Body.(*message.Raft); ok && raft.Msg.GetType() == raftpb.MsgAppResp && !raft.Msg.GetReject() {
-			raft.Msg.Index = new(min(raft.Msg.GetIndex(), index))
+		if raft, ok := m.Body.(*message.Raft); ok && raft.Msg.GetType() == raftpb.MsgAppResp && !raft.Msg.GetReject() && raft.Msg.GetIndex() > index {
+			raft.Msg.Index, raft.Msg.RejectHint = new(index), nil // that was the later entry's fingerprint
 		}
 		return false
 	}

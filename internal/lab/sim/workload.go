@@ -113,7 +113,7 @@ func (s *sim) resend(g cluster.GroupID) {
 	for range 1 + s.rand.IntN(3) {
 		s.later(16*timeout, func() {
 			s.send(s.anyNode(), newCall(j, history.Resendable, 0), func(c *call) {
-				if c.Outcome.Reason == outcome.NoRoom && s.groups[g].state.Rules().Level >= cluster.RefusalLevel {
+				if c.Outcome.Reason == outcome.NoRoom {
 					release := s.del(g, j.key)
 					release.id = j.id
 					s.send(s.anyNode(), newCall(release, history.Resendable, 0), nil)

@@ -49,7 +49,6 @@ func pairVotes[T cmp.Ordered](m Members, value func(Member) T) (all []T) {
 // A Role is a member's part in its group, as snapshots and messages have it.
 type Role uint8
 
-// The roles of a pair are of [PairLevel].
 const (
 	voter Role = iota
 	learner

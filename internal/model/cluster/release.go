@@ -24,7 +24,7 @@ func (ls Levels) Check(l Level) error {
 	case l > ls.Newest:
 		return fmt.Errorf("the cluster is at level %d, and this release supports only up to level %d; run a newer release", l, ls.Newest)
 	case l < ls.Oldest:
-		return fmt.Errorf("the cluster is at level %d, and this release needs level %d; go back to the release before, and run 'verdict upgrade finalize' first", l, ls.Oldest)
+		return fmt.Errorf("the cluster is at level %d, and this release needs level %d; upgrade it to %s, and run 'verdict upgrade finalize' first", l, ls.Oldest, OldestRelease)
 	}
 	return nil
 }

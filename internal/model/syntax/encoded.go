@@ -63,7 +63,7 @@ func (c *checker) write(w command.Write) {
 	case command.General:
 		c.call(w.Call(), false)
 	case command.Void:
-		if w.Reason() != outcome.Cancelled || w.Hash() != 0 && c.level < cluster.PurgeLevel {
+		if w.Reason() != outcome.Cancelled {
 			c.note(ErrEncoding)
 		}
 	case command.Watch:

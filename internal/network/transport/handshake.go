@@ -22,8 +22,10 @@ const maxText = 16 << 10
 // ErrOtherCluster is the refusal by a node that belongs to another cluster.
 var ErrOtherCluster = errors.New("the two nodes belong to different clusters; check the peer addresses and the data folders")
 
+// ErrRefused is wrapped by the failure of a call that a node has turned away.
+var ErrRefused = errors.New("refused")
+
 var (
-	errRefused    = errors.New("refused")
 	errSuperseded = errors.New("another process has replaced this one")
 	errNotJoined  = errors.New("this node has not joined a cluster yet")
 )
@@ -96,9 +98,9 @@ func (c *conn) introduce(addr string, cfg *tls.Config) error {
 	case err != nil:
 		return fmt.Errorf("no answer from %s: %w", addr, err)
 	case string(why) == ErrOtherCluster.Error():
-		return fmt.Errorf("%w by %s: %w", errRefused, addr, ErrOtherCluster)
+		return fmt.Errorf("%w by %s: %w", ErrRefused, addr, ErrOtherCluster)
 	case string(why) == errSuperseded.Error():
-		return fmt.Errorf("%w by %s: %w", errRefused, addr, errSuperseded)
+		return fmt.Errorf("%w by %s: %w", ErrRefused, addr, errSuperseded)
 	case string(why) == errNotJoined.Error(): // it soon will have
 		return errNotJoined
 	case string(why) == errSucceeded.Error():
@@ -107,7 +109,7 @@ func (c *conn) introduce(addr string, cfg *tls.Config) error {
 		}
 		return c.hearSuccessor(addr)
 	case len(why) > 0:
-		return fmt.Errorf("%w by %s: %s", errRefused, addr, why)
+		return fmt.Errorf("%w by %s: %s", ErrRefused, addr, why)
 	}
 	return c.secure(addr, cfg)
 }
@@ -124,7 +126,7 @@ func (c *conn) secure(addr string, cfg *tls.Config) error {
 	secure := tls.Client(&socket.Gatherer{Conn: c.tcp}, cfg)
 	c.Conn, c.dialled = secure, cfg
 	if err := secure.Handshake(); err != nil {
-		return fmt.Errorf("%w: TLS with %s: %w", errRefused, addr, err)
+		return fmt.Errorf("%w: TLS with %s: %w", ErrRefused, addr, err)
 	}
 	return nil
 }

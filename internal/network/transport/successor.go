@@ -26,7 +26,7 @@ func (c *conn) hearSuccessor(addr string) error {
 		return err
 	}
 	if word, _ := readFrame(c, nil, maxText); string(word) != errSucceeded.Error() {
-		return fmt.Errorf("%w by %s: %w", errRefused, addr, ErrOtherCluster)
+		return fmt.Errorf("%w by %s: %w", ErrRefused, addr, ErrOtherCluster)
 	}
 	return errSucceeded
 }

@@ -117,7 +117,7 @@ func TestAReplacedProcessCannotTakeBackALane(t *testing.T) {
 	replacement.SetPeers(map[cluster.NodeID]string{2: b.Addr()})
 	sendUntilHeard(t, replacement, b, "after")
 
-	if _, err := old.dial(t.Context(), b.Addr(), 2, Control); !errors.Is(err, errRefused) {
+	if _, err := old.dial(t.Context(), b.Addr(), 2, Control); !errors.Is(err, ErrRefused) {
 		t.Errorf("dialling a lane: %v", err)
 	}
 	if _, err := old.Call(t.Context(), b.Addr(), "echo", nil); err != nil {

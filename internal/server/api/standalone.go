@@ -18,6 +18,8 @@ const (
 func (s *Server) notReady() failure {
 	if s.cfg.Proxy {
 		return errUnreached
+	} else if s.cfg.Outdated != nil && s.cfg.Outdated() {
+		return errOutdated
 	}
 	return errNotReady
 }

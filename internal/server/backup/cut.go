@@ -23,7 +23,7 @@ func (t *taker) findCut(ctx context.Context, copied *atomic.Int32) (end func()) 
 	if len(status.Groups) == 1 {
 		return func() {}
 	}
-	if status.Level < cluster.CutLevel {
+	if status.Level.Old() { // its nodes cannot make one
 		t.noteApart("the upgrade is not finalized")
 		return func() {}
 	}

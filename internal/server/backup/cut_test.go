@@ -20,7 +20,7 @@ func withCuts(cut func(addr string) error) Ask {
 			return cut(addr)
 		}
 		if s, ok := reply.(*server.Status); ok {
-			s.Level = cluster.CutLevel
+			s.Level = cluster.OldestLevel
 		}
 		return twoGroups("n1", "n2")(ctx, addr, verb, arg, reply)
 	}

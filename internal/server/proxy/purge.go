@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/request"
 )
@@ -23,7 +22,7 @@ type purge struct {
 
 // purgeDue begins a purge if that is due, and reports whether it did. The table's lock is held, and if so it releases that.
 func (l *line) purgeDue(now time.Duration) bool {
-	if l.purge != nil || !canBePurged(l.queue[0]) || l.batch.up.engine.Level() < cluster.PurgeLevel {
+	if l.purge != nil || !canBePurged(l.queue[0]) || l.batch.up.engine.Level().Old() { // its nodes would refuse a purge
 		return false
 	}
 	n := max(l.caughtAndDue(now), l.outOfTime(now))

@@ -33,6 +33,9 @@ func (f *folder) ReadFile(name string) ([]byte, error) {
 	return data, nil
 }
 
+// Peek is ReadFile for a folder that need not be open. It changes nothing, and takes no lock.
+func Peek(dir, name string) ([]byte, error) { return (&folder{vfs.OS{}, dir}).ReadFile(name) }
+
 // WriteFile replaces a small file, atomically and durably. It waits for the disk.
 // If it finds no room, the old file stands, and the store has not failed.
 func (s *Store) WriteFile(name string, data []byte) error {
