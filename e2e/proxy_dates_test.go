@@ -216,91 +216,40 @@ func TestAWriteBehindABlockWaitsForASignOfItsClient(t *testing.T) {
 	}
 }
 
-func TestALibrarysPipelineHasOneTimeoutHoweverLongItIs(t *testing.T) {
-	if servedForTwoTimeouts(t, "HELLO", 2) {
-		t.Error("the pipeline was served for two timeouts")
-	}
-}
-
-func TestTheLongPipelineOfALibraryWithoutAGreetingHasOneTimeout(t *testing.T) {
-	open := mark.OpenBugAtTimes(t, "gateway-5", "was served for")
-	if servedForTwoTimeouts(t, "PING") {
-		open.Error("the pipeline was served for two timeouts")
-	}
-}
-
-// servedForTwoTimeouts sends a pipeline that is served steadily, and has no end.
-func servedForTwoTimeouts(t *testing.T, greeting ...any) bool {
-	if runtime.GOOS != "linux" {
-		t.Skip("the sizes are those of Linux's buffers")
-	}
-	heavy(t)
-	t.Parallel()
-	c := startCluster(t, local.Config{Nodes: 1})
-	conn := dial(t, startSidecar(t, c, "--timeout", "1s").addr)
-	conn.do(greeting...)
-	commands := strings.Repeat("SET n "+strings.Repeat("v", 1000)+"\r\nSTRLEN n\r\n", 1000)
-	go func() {
-		for err := error(nil); err == nil; {
-			_, err = io.WriteString(conn, commands)
-		}
-	}()
-	defer conn.Close()
-	for began := time.Now(); time.Since(began) < 2*time.Second; {
-		reply, err := conn.receive()
-		must(t, err)
-		if isError(reply, "NOTAPPLIED") || isError(reply, "REFUSED") || isError(reply, "NOTREADY") {
-			return false
-		}
-	}
-	return true
-}
-
 // A shared connection has 1.5 MB unanswered at all times, and the proxy's reader waits at each MGET.
 func TestASteadyStreamWithABacklogIsNoPipeline(t *testing.T) {
 	mark.Large(t)
-	if streamIsRefusedEarly(t, 50, 1000) {
-		t.Fail()
-	}
+	streamIsServed(t, 50, 1000)
 }
 
 // It has 60 MB unanswered, which is more than the proxy reads ahead.
 func TestASteadyStreamWithAHugeBacklogIsNoPipeline(t *testing.T) {
 	mark.Large(t)
-	open := mark.OpenBugAtTimes(t, "scout-2", "refused long before")
-	if streamIsRefusedEarly(t, 40, 50_000) {
-		open.Error("commands were refused long before their timeout")
-	}
+	streamIsServed(t, 40, 50_000)
 }
 
-// streamIsRefusedEarly keeps 30 runs of so many writes unanswered, with values of that size.
-func streamIsRefusedEarly(t *testing.T, writes, size int) bool {
+// streamIsServed keeps 30 runs of so many writes unanswered, with values of that size.
+func streamIsServed(t *testing.T, writes, size int) {
 	t.Parallel()
 	c := startCluster(t, local.Config{Nodes: 1})
 	conn := dial(t, startSidecar(t, c, "--timeout", "2.5s").addr)
 	conn.do("HELLO", 2)
 	commands := strings.Repeat("SET n "+strings.Repeat("v", size)+"\r\n", writes) + "MGET a b\r\n"
-	sent := make(chan time.Time, 30)
+	sent := make(chan struct{}, 30)
 	go func() {
 		defer close(sent)
 		for began := time.Now(); time.Since(began) < 5*time.Second; {
-			sent <- time.Now()
+			sent <- struct{}{}
 			io.WriteString(conn, commands)
 		}
 	}()
-	served, refused, slowest := 0, 0, time.Duration(0)
-	for at := range sent {
+	for range sent {
 		for range writes + 1 {
 			reply, err := conn.receive()
 			must(t, err)
-			if reply == "OK" {
-				served++
-			} else if _, isRead := reply.([]any); !isRead && !isError(reply, "NOTAPPLIED no-leader") { // a pause may end a lease
-				refused++
+			if e, failed := reply.(errorReply); failed && e != "NOTAPPLIED late" { // a pause may end a lease
+				t.Fatal(e)
 			}
 		}
-		slowest = max(slowest, time.Since(at))
 	}
-	t.Logf("%d were served and %d refused; the slowest took %v", served, refused, slowest)
-	return refused > 0 && slowest < time.Second
 }

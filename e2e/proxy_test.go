@@ -222,7 +222,7 @@ func (c *conn) expectInTime(want any, args ...any) {
 }
 
 func isLate(reply any) bool {
-	return reply == errorReply("NOTAPPLIED no-leader") || isError(reply, "NOTREADY")
+	return reply == errorReply("NOTAPPLIED late") || isError(reply, "NOTREADY")
 }
 
 func TestProxySplitsReadsOverSlots(t *testing.T) {
@@ -308,7 +308,7 @@ func TestTwoProxiesShareAnID(t *testing.T) {
 	hasty.expectError("REFUSED", "GET", "n")
 	again := []any{"REQ", id, "INCR", "n"}
 	replies := typedReplies(hasty, [][]any{again, {"INCR", "n"}, again, {"REQ", newID(), "FAILFAST", "INCR", "n"}})
-	same(t, replies, "[{* [unknown cut-off]} {- NOTAPPLIED no-leader} {* [unknown cut-off]} {* [not-applied no-leader 0]}]")
+	same(t, replies, "[{* [unknown cut-off]} {- NOTAPPLIED late} {* [unknown cut-off]} {* [not-applied no-leader 0]}]")
 }
 
 func TestProxyStartsBeforeItsClusterAndStopsGracefully(t *testing.T) {

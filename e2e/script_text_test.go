@@ -20,7 +20,7 @@ func TestAScriptsErrorPassesForNoOther(t *testing.T) {
 	inGo := dialClient(t, c, client.Options{})
 	texts := []string{"ERR max number of clients reached", "ERR invalid password", "ERR NOSCRIPT x", "Connection is closed.", "ASKING price",
 		"NO -READONLY You can't write against a read only replica", "MOVED 1 " + c.Addrs()[1]}
-	for code := range strings.FieldsSeq(`COMMITTED UNKNOWN NOTAPPLIED NOTREADY REFUSED EXPIRED IDREUSED IDAHEAD SEALED TRIMMED OOM EXECABORT
+	for code := range strings.FieldsSeq(`COMMITTED UNKNOWN NOTAPPLIED NOTREADY COPYREFUSED REFUSED EXPIRED IDREUSED IDAHEAD SEALED TRIMMED OOM EXECABORT
 		NOAUTH NOPERM WRONGPASS NOSCRIPT TRYAGAIN CLUSTERDOWN MASTERDOWN LOADING READONLY NOREPLICAS`) {
 		texts = append(texts, code+" by the script")
 	}

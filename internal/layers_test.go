@@ -10,7 +10,7 @@ import (
 )
 
 // layers lists the folders of internal, from the top.
-var layers = []string{"lab", "server", "node", "storage", "network", "core", "settle", "model", "sys"}
+var layers = []string{"lab", "server", "front", "node", "storage", "network", "core", "settle", "model", "sys"}
 
 func layerOf(path string) int {
 	folder, _, _ := strings.Cut(filepath.ToSlash(path), "/")

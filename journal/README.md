@@ -204,5 +204,7 @@ Models wrote and checked all of it. An entry describes the code of its time, and
 - [210. The contradictions](210-the-contradictions.md)
 - [211. The check after the last fix](211-the-check-after-the-last-fix.md)
 - [212. No client below level 10](212-no-client-below-level-10.md)
+- [214. A queue is no evidence](214-a-queue-is-no-evidence.md)
+- [215. `ONCE`: an ID for a library's writes](215-once.md)
 - [250. Orders that wait for nobody](250-orders-that-wait-for-nobody.md)
 - [251. After a cut, the lanes return together](251-lanes-return-together.md)

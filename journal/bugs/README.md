@@ -397,7 +397,7 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [gateway-2. A planned stop cut a pipeline, and go-redis ran it twice](gateway-2-a-stop-within-a-pipeline.md)
 - [gateway-3. A script's own error passed for a node's verdict](gateway-3-a-scripts-error-passed-for-a-verdict.md)
 - [gateway-4. A planned stop made ioredis repeat a write that was answered](gateway-4-a-stop-reset-a-busy-client.md)
-- [gateway-5. A pipeline's timeouts added up, and go-redis ran it twice](gateway-5-a-pipelines-timeouts-added-up.md) **open**
+- [gateway-5. A pipeline's timeouts added up, and go-redis ran it twice](gateway-5-a-pipelines-timeouts-added-up.md)
 - [gateway-6. Behind forwarded ports, the client never left a node that was cut off](gateway-6-every-forwarded-port-led-to-one-node.md)
 - [gateway-7. After `restore --groups`, a stored cursor got `ERR` for ever](gateway-7-an-old-cursor-never-got-trimmed.md)
 - [gateway-8. Python raised for a write that had committed](gateway-8-redis-py-raised-from-inside-a-verdict.md)
@@ -533,14 +533,14 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [sale-2. With hundreds of long scripts waiting, the proxy still said `unknown`](sale-2-unknown-behind-many-scripts.md)
 - [sale-3. A second restart, while a proof was withheld, stopped groups](sale-3-a-second-restart-without-a-proof.md)
 - [sale-4. After a downgrade, a withheld proof was believed](sale-4-a-downgrade-believed-a-withheld-proof.md)
-- [scout-1. The proxy takes a library's steady stream for one pipeline](scout-1-a-steady-stream-is-taken-for-a-pipeline.md) **open**
-- [scout-2. The proxy refuses a library's stream that has over 16 MiB in flight](scout-2-a-stream-with-a-huge-backlog.md) **open**
+- [scout-1. The proxy takes a library's steady stream for one pipeline](scout-1-a-steady-stream-is-taken-for-a-pipeline.md)
+- [scout-2. The proxy refuses a library's stream that has over 16 MiB in flight](scout-2-a-stream-with-a-huge-backlog.md)
 - [scout-4. A long script without a loop passes for short](scout-4-a-long-script-passes-for-short.md)
 - [scout-5. Slow readers at a starved proxy lost large replies](scout-5-slow-readers-lose-large-replies.md)
 - [seller-1. Node's `finishCarts` broke carts with a key that is not UTF-8](seller-1-node-damaged-a-carts-keys.md)
 - [seller-2. After an interrupted call, Python gave the next caller its reply](seller-2-a-reply-went-to-the-next-caller.md)
 - [seller-3. A repeated cart refunded tickets that it had sold](seller-3-a-sold-part-was-voided.md)
-- [sight-1. Plain load can make a client seem to have gone](sight-1-plain-load-hides-a-client.md) **open**
+- [sight-1. Plain load can make a client seem to have gone](sight-1-plain-load-hides-a-client.md)
 - [sight-5. `MULTI` closed a revoked connection in the middle of its pipeline](sight-5-multi-closed-a-revoked-connection.md)
 - [spared-1. A new leader that freezes is spared until the leases have ended](spared-1-a-frozen-new-leader-outlasts-the-leases.md) **open**
 - [starved-1. Starved nodes took each other for gone](starved-1-slow-was-taken-for-cut-off.md)

@@ -1,5 +1,7 @@
 # doubt-1. Unread replies hide a half-close behind a full window
 
+**Its cost is gone,** and the three changed tests are strict again: see [entry 214](../214-a-queue-is-no-evidence.md).
+
 **Found by** a model that tried to refute the journal's proofs. [gateway-13](gateway-13-a-stall-hid-a-hang-up.md) had called this a limit.
 
 **How it showed.** A client left large replies unread, filled the node's window, and closed its sending half. Its `DEL` ran over 2 s later, in six runs of six. d0d74786 does the same.

@@ -1,6 +1,6 @@
 # gateway-5. A pipeline's timeouts added up, and go-redis ran it twice
 
-**Mended for pipelines of up to 1 MiB, and for longer ones of a library that introduces itself.**
+**Mended.** The two designs below are gone, with their tests. The resend is now refused instead of the tail: see [entry 214](../214-a-queue-is-no-evidence.md).
 
 **Found by** a model that tested the clients and the proxy of d0d74786.
 
@@ -55,5 +55,3 @@ A sender that stands still makes a lull, so the rest gets a new timeout (sluice-
 TestADelayCoversWaitsThatOverlap went with its mechanism; TestAPipelinesTimeoutsDoNotAddUpInAProxy keeps its scenario.
 
 For the second design, TestALibrarysPipelineHasOneTimeoutHoweverLongItIs, which was expected to fail, and TestASteadyStreamWithABacklogIsNoPipeline.
-
-**Expected to fail:** TestTheLongPipelineOfALibraryWithoutAGreetingHasOneTimeout, TestAPipelineWhoseSenderStandsStillKeepsItsDate

@@ -1,6 +1,6 @@
 # scout-1. The proxy takes a library's steady stream for one pipeline
 
-**Open.** A fix was built, and taken back because it ran writes twice.
+**Mended** by [entry 214](../214-a-queue-is-no-evidence.md), which removed the guess. An earlier fix was built, and taken back because it ran writes twice.
 
 **Found by** a model that tested the second fix of [gateway-5](gateway-5-a-pipelines-timeouts-added-up.md), which caused it.
 
@@ -27,5 +27,3 @@ The stream's refusals are true, which is better than a write that runs twice.
 **Tests.** TestAPipelineThatComesFasterThanItWasServedStaysAFlood fails with the first version, and TestADipOfItsLinkDoesNotEndAFloodAtOnce with the third.
 
 **Changed test.** TestASteadyStreamWithABacklogIsNoPipeline ran for 5 s at a proxy whose timeout was a minute, so it could not fail. That is now 2.5 s.
-
-**Expected to fail:** TestAStreamWithItsOwnPaceSoonEndsItsFlood

@@ -1,6 +1,6 @@
 # sight-1. Plain load can make a client seem to have gone
 
-**Found by** a model that tested the fix of [gateway-13](gateway-13-a-stall-hid-a-hang-up.md). It is a cost of that fix. **It is mended for `QUIT` and for short pipelines over TLS at a node, and eased for bulk loads.**
+**Found by** a model that tested the fix of [gateway-13](gateway-13-a-stall-hid-a-hang-up.md). It is a cost of that fix. **Mended** by [entry 214](../214-a-queue-is-no-evidence.md), which reads ahead and gives a proxy's connection a window. What follows is the first, partial fix.
 
 **How it showed.** 32 runs of `redis-cli --pipe` each sent 2 MB to a proxy at once, with no fault. A quarter of the writes got `NOTAPPLIED no-leader`, and half with 48 runs. None did before the fix.
 Behind a queue of 1.5 s, a node also refused `INCR` followed by `QUIT`, and a pipeline of 300 small writes over TLS.
@@ -31,7 +31,7 @@ These are the shares of writes that were refused, in loads of 2,000 values of 1 
 **Part 2 first refused a stream for good,** as a model that tested it found. If every batch made the reader wait, what it had read ahead never ran out, and kept one date. After one pause of the nodes, 46 of 46 fresh writes were late.
 Now it reads ahead again only once its input has had a new date, and none of 46 is. TestAStreamThatIsReadAheadGetsNewDates fails without that.
 
-**What is open.** A client whose window is full, and that gets no reply for 400 ms, is still refused. Eight loads of 20,000 values of 10 bytes on two cores had 74% refused, and none on d0d74786.
+**What it left open.** A client whose window is full, and that gets no reply for 400 ms, is still refused. Eight loads of 20,000 values of 10 bytes on two cores had 74% refused, and none on d0d74786.
 A proxy has no credit for a connection, so it takes in tens of thousands of such writes before the first is answered.
 
 | Tried or argued | Result |
@@ -43,5 +43,3 @@ A proxy has no credit for a connection, so it takes in tens of thousands of such
 | A longer limit | It would bring back the undone sales. |
 
 **Tests.** TestAWriteBeforeQuitWaitsInAQueueWhileItsClientIsConnected, TestAReaderThatWaitsStillSeesItsClient and TestAProxysReadersShareARound fail without the fix. TestAReaderThatWaitsSeesItsClientLeave guards the other side, and TestQuitEndsABlockAlsoAfterAPlainWrite that part 1 does not wait for a block.
-
-**Expected to fail:** TestAWriteWaitsInAQueueThoughItsClientHasFilledTheWindow.

@@ -15,7 +15,7 @@ func (f *finisher) count(req *request.Request, o outcome.Outcome, arrived time.D
 	case f.withdrawn[req.Source]:
 		return // no client is told
 	case req.Kind == request.Write:
-		counts.Writes.Count(o)
+		counts.Writes.Count(outcome.Outcome{Status: o.Status, Reason: req.Reason(o)})
 		counts.WriteLatency.Observe(f.w.Since(arrived))
 	case req.Term == request.EndlessTerm:
 		return // looking must not change what is seen

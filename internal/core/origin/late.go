@@ -72,6 +72,12 @@ func (ws *writes) refuseUnnamed(p *proposal) {
 	ws.decide(p, outcome.Refusal(outcome.NoLeader), nil, false)
 }
 
+// noteIfLate marks a write that is refused after its lease has ended.
+func (ws *writes) noteIfLate(req *request.Request, o outcome.Outcome) {
+	refused := o.Status == outcome.NotApplied && (o.Reason == outcome.NoLeader || o.Reason == outcome.Cancelled)
+	req.Late = refused && req.Lease.Held() && ws.leases.deadline(req.Lease) < ws.w.Now.Process
+}
+
 // refuseLate ends the refusable proposals that are late, and reports whether there were any.
 func (ws *writes) refuseLate() (refused bool) {
 	for i := range ws.queue {

@@ -55,11 +55,12 @@ const (
 	ChangeUnsafe  // the change would endanger the quorum
 	Sealed        // the group takes no more writes, because its cluster is being salvaged
 	NoRoom        // the group has no room to remember the outcome
+	Late          // its lease has ended; no outcome has this, only replies to plain writes and the counts
 
 	Reasons // one more than the last
 )
 
-var reasonNames = [...]string{"", "term-closed", "no-leader", "overloaded", "cut-off", "cancelled", "change-pending", "change-invalid", "change-unsafe", "sealed", "no-room"}
+var reasonNames = [...]string{"", "term-closed", "no-leader", "overloaded", "cut-off", "cancelled", "change-pending", "change-invalid", "change-unsafe", "sealed", "no-room", "late"}
 
 func (r Reason) String() string { return name(reasonNames[:], r) }
 

@@ -42,12 +42,12 @@ type Request struct {
 	Query    command.Query // Read
 	Joined   int32         // Read: how many commands share the query, besides the first
 	Parts    []*Request    // Write, if it is a sequence
-	Lease    lease.Lease   // Write, if its client has given it no ID
+	Lease    lease.Lease   // Write, if its client cannot cancel it
 
 	Overtakes bool // Write: it is a cancellation that has no order to keep
 	Proxied   bool // Write: its sender takes a refusal as true of this attempt alone
 
-	Waited time.Duration // since its command can first have come; only a proxy heeds it, and updates it if the response is yet to be fetched
+	Waited time.Duration // of its timeout; only a proxy heeds it, and updates it if the response is yet to be fetched
 	Queued time.Duration // Write, Fate: for how long the node had held its command, behind others of its source
 	Came   time.Duration // Write, Fate: the node notes here when it got the request, by its running time
 
@@ -57,6 +57,7 @@ type Request struct {
 	Items      command.Items   // Read; the memory that it already has is used again
 	Refused    bool            // Read: no replica could confirm that it is current
 	Resent     bool            // Write: the node has answered it with the outcome of an earlier attempt
+	Late       bool            // Write: it was not applied, and its lease had ended
 	Skipped    bool            // a part: its sequence ended before it, so it has had no effect and may be submitted again
 
 	// Response is the body of the write's reply, if that has one, and must not be
@@ -67,6 +68,17 @@ type Request struct {
 
 // NoSlot is the Slot of a request that has no one slot, or no order to keep.
 const NoSlot = -1
+
+// Plain reports whether r is a write whose client, on this connection, waits for its usual reply and for no verdict. It may have an ID, from ONCE.
+func (r *Request) Plain() bool { return r.Lease.Held() && !r.Proxied }
+
+// Reason returns what to tell people of why r has the outcome o.
+func (r *Request) Reason(o outcome.Outcome) outcome.Reason {
+	if r.Late {
+		return outcome.Late
+	}
+	return o.Reason
+}
 
 // LacksResponse reports whether r's outcome has a response that was left out. See [Fetch].
 func (r *Request) LacksResponse() bool {

@@ -18,7 +18,7 @@ func lateReader(t *testing.T) (net.Conn, *Conn) {
 	sock.Attach(reactor.Shared())
 	t.Cleanup(func() { sock.Close() })
 	sock.SetReader(reactor.Shared().NewTask(reactor.Intake, func() {}))
-	c := NewWatch().Wrap(sock)
+	c := NewWatch().Wrap(sock, Now())
 	if _, err := c.Read(make([]byte, 1)); err != socket.ErrNoInput {
 		t.Fatalf("a read without input gave %v", err)
 	}

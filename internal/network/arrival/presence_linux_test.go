@@ -62,7 +62,7 @@ func TestInputThatTLSHadAlreadyKeepsItsDate(t *testing.T) {
 	io.WriteString(client, "for the lookahead")
 	_, err := c.Read(make([]byte, 100))
 	must(t, err)
-	if second := c.Lease(); second.Sent > first.Sent {
+	if second := c.Lease(c.Date()); second.Sent > first.Sent {
 		t.Errorf("input from %v is dated %v", first.Sent, second.Sent)
 	}
 }

@@ -5,6 +5,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // An Inspector asks the kernel about a connection's input, from any goroutine. Only
@@ -17,6 +19,19 @@ func Inspect(c net.Conn) (i Inspector) {
 		i.raw, _ = sock.SyscallConn()
 	}
 	return i
+}
+
+// QueueIsEmpty reports whether l is known to have no connection that waits to be accepted.
+func QueueIsEmpty(l net.Listener) (empty bool) {
+	var i Inspector
+	if sock, ok := l.(syscall.Conn); ok {
+		i.raw, _ = sock.SyscallConn()
+	}
+	i.control(func(fd uintptr) {
+		ready, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0)
+		empty = ready == 0 && err == nil
+	})
+	return empty
 }
 
 // control reports whether the socket has been closed.

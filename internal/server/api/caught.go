@@ -59,7 +59,7 @@ func (e *elections) note(m *cluster.Map, now election) (found bool) {
 // until the connection's backlog has committed. If one has been cancelled instead, the rest would hardly be in time either.
 func (c *conn) takeUnread(r *request.Request, next decision) bool {
 	script := c.client.command.script != noScript
-	if r.Kind != request.Write || r.ID.IsZero() && !script || r.FailFast {
+	if r.Kind != request.Write || (r.ID.IsZero() || r.Plain()) && !script || r.FailFast {
 		return false
 	}
 	e := &c.server.elections

@@ -330,7 +330,7 @@ func dialPipe(t *testing.T) *client {
 		near.Close()
 		s.Shutdown(t.Context())
 	})
-	s.open(far)
+	s.open(far, 0)
 	return &client{Conn: near, t: t}
 }
 

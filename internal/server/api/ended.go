@@ -54,7 +54,7 @@ func (c *conn) noteEnd() {
 func (c *conn) noteHangUp() {
 	if c.broken || socket.Inspect(c.rawSock).Peer() > socket.Open {
 		c.noteEnd()
-	} else if !isClosed(c.inputOver) && socket.Inspect(c.rawSock).Unread() >= hidesHangUp {
+	} else if !isClosed(c.inputOver) && socket.Inspect(c.rawSock).Unread()+c.lookahead.Len() >= hidesHangUp {
 		// Only a reply can show if the client is still there, and a block sends none.
 		c.endBlocks()
 		c.mayHaveLeft = true

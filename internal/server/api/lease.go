@@ -13,20 +13,13 @@ const signEvery = 2 * time.Millisecond
 // newLease returns the lease for the command that is being executed. It may release the mutex for a while.
 func (c *conn) newLease() lease.Lease {
 	c.wrotePlainly = true
-	if c.arrivals.MayWait() {
+	if !c.dated && c.arrivals.MayWait() {
 		c.flush()
 		c.mu.Unlock()
 		defer c.mu.lockFor(c.reading)
 	}
-	return c.arrivals.Lease()
-}
-
-// watchesByReading reports whether a reader that waits should read ahead, since nothing else shows the end of TLS.
-// What it takes gets the earlier date of what is being executed. That would shorten a proxy's timeouts, and done
-// again and again, it would keep one date for good. Neither matters after QUIT.
-func (c *conn) watchesByReading() bool {
-	return c.arrivals.Encrypted && c.wrotePlainly && (!c.arrivals.Timed && !c.needsDate || c.quit) &&
-		!c.lookahead.full() && c.account.fits(lookaheadCost-c.lookahead.size(), forSpeed)
+	c.dateInput()
+	return c.arrivals.Lease(c.sent)
 }
 
 // leftDuringWait reports whether the client has hung up while the reader waited. It is asked just before a plain write begins.
@@ -42,10 +35,7 @@ func (c *conn) leftDuringWait() bool {
 // Until then, a hang-up may be hidden behind input. A client that leaves replies unread hides none, since its close is a reset.
 func (c *conn) awaitSignOfClient() (there bool) {
 	replies, end := c.out.appended, c.now+lease.LongestTrip
-	again := time.AfterFunc(signEvery, c.wakeReader.raise)
-	defer again.Stop()
-	c.await(func() bool {
-		again.Reset(signEvery)
+	c.poll(func() bool {
 		tcp, ok := c.rawSock.(*socket.Conn)
 		taken := !ok || !tcp.PeerHasRoom() || c.out.sent-int64(tcp.Undelivered()) >= replies
 		there = !c.broken && socket.Inspect(c.rawSock).Peer() != socket.Gone

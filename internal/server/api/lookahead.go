@@ -1,60 +1,100 @@
 package api
 
 import (
-	"bytes"
-	"io"
-	"net"
+	"errors"
+	"os"
+	"syscall"
 	"time"
+
+	"github.com/tallyhoe/verdict/internal/network/arrival"
+	"github.com/tallyhoe/verdict/internal/network/auth"
+	"github.com/tallyhoe/verdict/internal/network/socket"
 )
 
-// maxLookahead is how much input a reader takes from the socket while it waits.
-const maxLookahead = busyInput
+// A reader takes input before its turn for three reasons:
+//
+//   - to see whether its client has hung up, if unread input may hide that;
+//   - to date the input, while a proxy's connection waits for a group that does not serve;
+//   - to tell a client that is only slow to read from one that may be blocked in a write.
 
-// lookaheadCost is the most that its buffer takes.
-const lookaheadCost = 2 * maxLookahead
+const (
+	// mostAhead is how much it takes for the first two, and fullAhead for the last. No write stays blocked with less.
+	mostAhead = 32 << 20
+	fullAhead = busyInput
 
-// A lookahead holds the input that a reader took while it waited. It tells a client that
-// is only slow to read from one that may be blocked in a write: no write stays blocked
-// unless the lookahead is full. It belongs to the reader, and has a buffer only while it holds input.
-type lookahead struct {
-	input bytes.Buffer
+	// It takes up to stepAhead bytes at a time, and as many as come within stepTime.
+	stepAhead = 1 << 20
+	stepTime  = 2 * time.Millisecond
+)
+
+// mustLook reports whether to read ahead for one of the first two reasons. With flowing set, it has begun to, and input still comes.
+// A client that names its writes needs no watching, and more of its input would only lengthen a backlog.
+func (c *conn) mustLook(flowing bool) bool {
+	watched := c.wrotePlainly || !c.tagged && !c.namesWrites
+	if !watched && !c.server.cfg.Proxy || c.inputFailed || c.role == auth.Guest {
+		return false
+	}
+	a := &c.account
+	growth := c.lookahead.Growth(stepAhead)
+	blind := c.lookahead.Size()+growth > mostAhead || a.budget.all.Load()+int64(growth) > a.bytes(forSpeed)
+	c.arrivals.SetBlind(blind)
+	wanted := flowing || watched && c.arrivals.Hidden() || c.isDelayed() && c.arrivals.Pending()
+	return wanted && !blind && a.fits(growth, forSpeed)
 }
 
-func (l *lookahead) full() bool { return l.input.Len() >= maxLookahead }
-
-func (l *lookahead) empty() bool { return l.input.Len() == 0 }
-
-func (l *lookahead) size() int { return l.input.Cap() }
-
-// fillDuring takes input from sock for as long as wait runs, and raises filled if the lookahead
-// becomes full. It leaves sock's read deadline in the past. Errors are left to the next read.
-func (l *lookahead) fillDuring(wait func(), sock net.Conn, filled signal) (taken int64) {
-	ended := make(chan struct{})
-	sock.SetReadDeadline(time.Time{})
-	go func() {
-		defer close(ended)
-		taken, _ = io.CopyN(&l.input, sock, int64(maxLookahead-l.input.Len()))
-		if l.full() {
-			filled.raise()
-		}
-	}()
-	wait()
-	sock.SetReadDeadline(time.Now())
-	<-ended
-	if l.input.Len() == 0 {
-		l.input = bytes.Buffer{}
+// readAhead takes up to most bytes, for which there must be room, and reports whether there were any. It releases
+// the mutex meanwhile, and leaves the read deadline in the past. An error is left for the next read to meet again.
+func (c *conn) readAhead(most int) (brought bool) {
+	c.account.lookahead = int64(c.lookahead.Size() + c.lookahead.Growth(most))
+	c.mu.Unlock()
+	c.reading.Leave()
+	c.dateInput() // before later input takes its place
+	c.makeReadsWait(true)
+	c.sock.SetReadDeadline(time.Now().Add(stepTime))
+	taken := 0
+	for err := error(nil); err == nil && taken < most; {
+		room, n := c.lookahead.Room(arrival.Now()), 0
+		n, err = c.readSocket(room[:min(len(room), most-taken)])
+		c.lookahead.Add(n, c.arrivals.Date())
+		taken += n
 	}
-	return taken
+	c.sock.SetReadDeadline(time.Now())
+	c.makeReadsWait(false)
+	c.traffic.Add(int64(taken))
+	c.mu.lockFor(c.reading)
+	c.account.lookahead = int64(c.lookahead.Size())
+	return taken > 0
 }
 
-// read reads from sock, after the input that was taken from it earlier.
-func (l *lookahead) read(sock net.Conn, dst []byte) (int, error) {
-	if l.input.Len() == 0 {
-		return sock.Read(dst)
+// readInput reads from the socket, after the input that was taken from it earlier.
+func (w *wire) readInput(dst []byte) (n int, err error) {
+	if w.lookahead.Len() > 0 {
+		n, w.sent = w.lookahead.Read(dst)
+		w.dated = true
+		return n, nil
 	}
-	n, err := l.input.Read(dst)
-	if l.input.Len() == 0 {
-		l.input = bytes.Buffer{}
+	n, err = w.readSocket(dst)
+	if n > 0 {
+		w.sent, w.dated = w.arrivals.Arrival(), false
 	}
 	return n, err
+}
+
+func (w *wire) readSocket(dst []byte) (n int, err error) {
+	w.arrivals.Advance()
+	n, err = w.source().Read(dst)
+	if n > 0 {
+		w.arrivals.Keep()
+	}
+	if err != nil && err != socket.ErrNoInput && !errors.Is(err, os.ErrDeadlineExceeded) {
+		w.inputFailed, w.wasReset = true, w.wasReset || errors.Is(err, syscall.ECONNRESET)
+	}
+	return n, err
+}
+
+// dateInput makes the date of the input that is being executed final. That may take a round trip: see [arrival.Conn.MayWait].
+func (w *wire) dateInput() {
+	if !w.dated {
+		w.sent, w.dated = w.arrivals.Date(), true
+	}
 }

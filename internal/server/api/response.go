@@ -143,7 +143,7 @@ func (p *pipeline) fetch(k *call, size int64) (started bool) {
 // client that reads slowly is still owed its replies. But it does behind a fetch that has failed, or their timeouts would add up.
 func (k *call) waitedToFetch(r *request.Request) time.Duration {
 	if k.pipeline.fetchFailed > k.came {
-		return k.waited()
+		return k.age()
 	}
 	return r.Waited
 }

@@ -52,7 +52,7 @@ func TestManyStalledConnectionsStayNearTheServersBudget(t *testing.T) {
 // dialUnbuffered connects without a socket, so that the kernel holds nothing for either side.
 func (r *rig) dialUnbuffered() *client {
 	near, far := net.Pipe()
-	r.open(far)
+	r.open(far, 0)
 	r.t.Cleanup(func() { near.Close() })
 	near.SetDeadline(time.Now().Add(testTimeout))
 	return &client{Conn: near, t: r.t}

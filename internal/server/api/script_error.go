@@ -13,7 +13,7 @@ const scriptMark = "ERR script: "
 
 // reservedStarts are prefixes and not words, since rueidis and others take ASKING for ASK.
 var reservedStarts = []string{
-	"COMMITTED", "UNKNOWN", "NOTAPPLIED", "NOTREADY", "REFUSED", "EXPIRED", "IDREUSED", "IDAHEAD", "SEALED", "TRIMMED",
+	"COMMITTED", "UNKNOWN", "NOTAPPLIED", "NOTREADY", "COPYREFUSED", "REFUSED", "EXPIRED", "IDREUSED", "IDAHEAD", "SEALED", "TRIMMED",
 	"OOM", "EXECABORT", "CROSSSLOT", "NOAUTH", "NOPERM", "WRONGPASS", "NOPROTO",
 	"MOVED", "ASK", "REDIRECT", "TRYAGAIN", "CLUSTERDOWN", "MASTERDOWN", "LOADING", "READONLY", "NOREPLICAS",
 	"ERR max number of clients", "ERR invalid password", "ERR Client sent AUTH", "ERR AUTH", // lost connections, to redis-py or go-redis

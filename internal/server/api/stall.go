@@ -60,6 +60,7 @@ func (s *Server) watchStalls() {
 		case <-s.ctx.Done():
 			return
 		}
+		s.stints.Expire(s.uptime())
 		short := b.short.Swap(false)
 		if b.within(forKeeping) {
 			still = nil

@@ -71,7 +71,7 @@ func proxyFailure(r *request.Request) failure {
 	case r.Rejected != nil:
 		return failure(r.Rejected.Error())
 	case r.Outcome.Status == outcome.NotApplied:
-		return failure("NOTAPPLIED " + r.Outcome.Reason.String())
+		return failure("NOTAPPLIED " + r.Reason(r.Outcome).String())
 	case r.Outcome.Status == outcome.Ahead:
 		return "NOTAPPLIED id-ahead"
 	}

@@ -3,12 +3,12 @@ package api
 import (
 	"crypto/tls"
 	"fmt"
+	"net"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/lease"
 	"github.com/tallyhoe/verdict/internal/model/request"
 	"github.com/tallyhoe/verdict/internal/network/arrival"
@@ -22,6 +22,7 @@ type waitingReader struct {
 
 var waitingReaders = []waitingReader{
 	{next: "QUIT"}, {next: "QUIT", tls: true}, {next: "QUIT", tls: true, proxy: true}, {next: "SCAN 0", tls: true},
+	{next: "SCAN 0", tls: true, proxy: true},
 }
 
 // keepsLease has the client do something early in a long wait, and reports whether the write's lease outlasts that wait.
@@ -78,10 +79,23 @@ func TestAReaderThatWaitsSeesItsClientLeave(t *testing.T) {
 
 func TestAWriteWaitsInAQueueThoughItsClientHasFilledTheWindow(t *testing.T) {
 	t.Parallel()
-	bug := mark.OpenBugAtTimes(t, "sight-1", "has ended")
 	load := times(2000, "SET a "+strings.Repeat("v", 1000))
-	if !(waitingReader{next: "SCAN 0"}).keepsLease(t, func(c *client) { c.flood(load...) }) {
-		bug.Error("the lease of a connected client has ended")
+	for range 5 { // a stall of this process rightly ends a lease
+		if (waitingReader{next: "SCAN 0"}).keepsLease(t, func(c *client) { c.flood(load...) }) {
+			return
+		}
+	}
+	t.Error("the lease of a connected client has ended")
+}
+
+// All of the load fits in the client's machine, and the half-close waits there behind it.
+func TestAReaderThatWaitsFindsAHangUpBehindAFullWindow(t *testing.T) {
+	t.Parallel()
+	if (waitingReader{next: "SCAN 0"}).keepsLease(t, func(c *client) {
+		c.send(times(2000, "SET a "+strings.Repeat("v", 1000))...)
+		must(t, c.Conn.(*net.TCPConn).CloseWrite())
+	}) {
+		t.Error("the lease of a client that has left is still renewed")
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/front"
 	"github.com/tallyhoe/verdict/internal/network/arrival"
 	"github.com/tallyhoe/verdict/internal/network/socket"
 	"github.com/tallyhoe/verdict/internal/sys/reactor"
@@ -26,12 +27,17 @@ const maxSend = 64 << 10
 
 // A wire is a connection's socket, and what its reader and its writer wait for. It knows nothing of commands.
 type wire struct {
-	sock      net.Conn
-	rawSock   net.Conn      // without TLS, so that closing it never blocks
-	arrivals  *arrival.Conn // rawSock, for reading
-	traffic   atomic.Int64  // rises whenever the socket gives or takes bytes
-	lookahead lookahead
-	needsDate bool // the reader has taken from the lookahead since its input last got a new date
+	sock     net.Conn
+	rawSock  net.Conn      // without TLS, so that closing it never blocks
+	arrivals *arrival.Conn // rawSock, for reading
+	traffic  atomic.Int64  // rises whenever the socket gives or takes bytes
+
+	// These belong to the reader.
+	lookahead   front.Lookahead
+	inputFailed bool          // a read has met the end of the input
+	wasReset    bool          // the client has closed, and left replies unread
+	sent        time.Duration // the date of the input that is being executed, by the clock of leases
+	dated       bool          // that is final
 
 	mu         workMutex
 	reading    *reactor.Task // the reader
@@ -118,6 +124,16 @@ func (w *wire) hangUp(patience time.Time) {
 			left, moved = now, time.Now()
 		}
 	}
+}
+
+// lastRepliesTaken reports whether the client's machine acknowledges all replies. That of a client which has closed answers with a reset.
+func (w *wire) lastRepliesTaken() bool {
+	for began := time.Now(); w.undelivered() > 0; time.Sleep(signEvery) {
+		if socket.Inspect(w.rawSock).Peer() == socket.Gone || time.Since(began) > maxLinger {
+			return false
+		}
+	}
+	return true
 }
 
 // undelivered returns how many bytes of replies the kernel still holds.

@@ -34,8 +34,7 @@ type upstream struct {
 
 // deadline returns when a batch must end, if it begins now and its first command came at that time.
 //
-// A command has one timeout, from when it came, whatever it has waited for. Otherwise those of a pipeline would add
-// up, until its library sent it all again. What begins at all gets a grace, lest a healthy group's write end as
+// A command has one timeout, whatever it waits for in its line. What begins at all gets a grace, lest a healthy group's write end as
 // unknown. That may end a little late, so that a command is served behind one that has timed out.
 func (up *upstream) deadline(came, now time.Duration) time.Duration {
 	due, grace := came+up.timeout, up.grace(now)
@@ -55,6 +54,17 @@ func (up *upstream) grace(now time.Duration) time.Duration {
 
 // Map has no news to give, since a proxy has no tagged connections.
 func (b *backend) Map() (*cluster.Map, <-chan struct{}) { return b.upstream.engine.Map(), nil }
+
+// Unserved implements [api.Relay].
+func (b *backend) Unserved(g cluster.GroupID) time.Duration { return b.upstream.leases.unserved(g) }
+
+// Elected implements [api.Relay].
+func (b *backend) Elected(g cluster.GroupID) time.Duration {
+	return b.upstream.engine.Now() - b.upstream.engine.Elected(g)
+}
+
+// ElectionTimeout implements [api.Relay].
+func (b *backend) ElectionTimeout() time.Duration { return b.upstream.engine.ElectionTimeout() }
 
 // Submit takes requests of one source. All are in their lines before any is sent, so that they can travel together.
 func (b *backend) Submit(reqs []*request.Request) {

@@ -29,6 +29,7 @@ type batch struct {
 	sent     time.Duration       // likewise
 
 	lease    lease.Lease
+	named    bool // its client has chosen the ID that it is sent under
 	then     step
 	sequence outcome.Outcome // while its transcript is being fetched
 }
@@ -87,7 +88,7 @@ func (b *batch) sendUnlessAhead(report engine.Report, _ []byte) {
 
 // send gives r to the engine. A write without an ID gets a new one, which r has only once it is finished.
 func (b *batch) send(now time.Duration, r *request.Request, then step) {
-	b.lease, b.then, b.sent = r.Lease, then, now
+	b.lease, b.named, b.then, b.sent = r.Lease, !r.ID.IsZero(), then, now
 	e := b.up.engine
 	var refuse error
 	if now >= b.deadline {
@@ -126,7 +127,16 @@ func appendNumber(dst []byte, n int64) []byte {
 }
 
 // Left implements [settle.Lease].
-func (b *batch) Left() time.Duration { return b.up.leases.left(b.lease, b.group) }
+//
+// A node voids a write that waits there until its lease has ended. The proxy then takes another ID, but it cannot for ONCE.
+// So such a write is allowed the time that rounds have lately taken, lest a mere queue refuse it.
+func (b *batch) Left() time.Duration {
+	left := b.up.leases.left(b.lease, b.group)
+	if left > 0 && b.named {
+		left += min(2*b.up.rounds.longest(b.up.engine.Now()), b.up.timeout/2)
+	}
+	return left
+}
 
 // Finished implements [engine.Caller].
 func (b *batch) Finished(report engine.Report, items []engine.Item) {
@@ -195,6 +205,7 @@ func (b *batch) finishWrite(r *request.Request, report engine.Report, response [
 		o = outcome.Outcome{Status: outcome.Unknown, Reason: report.Trouble}
 	case o.Status == outcome.NotApplied:
 		o.Reason = cmp.Or(o.Reason, refusalFor(report.Trouble))
+		r.Late = o.Reason <= outcome.Cancelled && r.Lease.Held() && b.up.leases.left(r.Lease, b.group) == 0
 	case o.Result.BodySize() > 0 && len(response) <= int(r.ResponseRoom):
 		r.Response = slices.Clone(response)
 	}

@@ -49,6 +49,7 @@ func (m metrics) Collect(ch chan<- prometheus.Metric) {
 	put(counter, "reads_total", "Reads answered, for each slot or group.", m.counts.reads.Load(), nil)
 	put(counter, "refused_reads_total", "Reads that no node answered.", m.counts.refused.Load(), nil)
 	put(counter, "retries_total", "Times that something was sent to the cluster again.", m.counts.retries.Load(), nil)
+	put(counter, "resendable_writes_total", "Writes without ONCE or REQ, from libraries that resend by default.", m.server.Resendable(), nil)
 	conns, bytes := m.server.Held()
 	put(gauge, "connections", "Open connections of clients.", conns, nil)
 	put(gauge, "held_bytes", "Memory that those hold in commands and replies.", bytes, nil)

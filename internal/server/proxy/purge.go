@@ -50,7 +50,7 @@ func (l *line) purgeDue(now time.Duration) bool {
 func (l *line) caughtAndDue(now time.Duration) (n int) {
 	b := &l.batch
 	elected := b.up.engine.Elected(b.group)
-	if l.queue[0].Came >= elected {
+	if first := l.queue[0]; first.Came >= elected || first.Plain() && !isScript(first.Write) { // whose client has asked for no verdict
 		return 0
 	}
 	timeout, round := max(b.up.engine.ElectionTimeout(), shortestTimeout), now-max(b.sent, elected)
