@@ -119,15 +119,15 @@ func TestMarksAreReadFromTheSource(t *testing.T) {
 	}
 }
 
-func TestTheWidestAndThenTheLongestStartFirst(t *testing.T) {
-	jobs := []*job{shell("new", ""), shell("long", ""), shell("shared", ""), shell("wide", "")}
-	jobs[2].claim.load, jobs[3].claim = full/4, wideLane
-	times{"tests long": 20, "tests shared": 90}.sort(jobs)
+func TestLongAndWideJobsStartFirst(t *testing.T) {
+	jobs := []*job{shell("new", ""), shell("long", ""), shell("shared", ""), shell("wide", ""), shell("very long", "")}
+	jobs[2].claim, jobs[3].claim, jobs[4].claim = lane.among(4), wideLane, lane.among(4)
+	times{"tests long": 20, "tests shared": 50, "tests very long": 90}.sort(jobs)
 	var got []string
 	for _, j := range jobs {
 		got = append(got, j.name)
 	}
-	if !slices.Equal(got, []string{"wide", "long", "new", "shared"}) {
+	if !slices.Equal(got, []string{"very long", "wide", "long", "new", "shared"}) {
 		t.Errorf("got %v", got)
 	}
 }

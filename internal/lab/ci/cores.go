@@ -23,22 +23,21 @@ func (c claim) among(jobs int) claim { return claim{c.cores, c.load / jobs} }
 // loads has the load on each core. No load exceeds full, so a job that claims that much shares its cores with no other.
 type loads []int
 
-// take places c on the block of cores that bears least, and returns its bounds. On a machine that has
+// take places c on the first block of cores that can bear it, and returns its bounds. On a machine that has
 // too few cores, the block is the whole machine. Blocks are aligned, so that freed ones join again.
 func (l loads) take(c claim) (from, to int, ok bool) {
 	width := min(c.cores, len(l))
-	least := full - c.load + 1
-	for at := 0; at+width <= len(l); at += width {
-		end := at + width
-		if len(l)-end < width {
-			end = len(l) // the last block also gets the cores that are left over
+	for ; from < len(l); from = to {
+		to = from + width
+		if len(l)-to < width {
+			to = len(l) // the last block also gets the cores that are left over
 		}
-		if load := slices.Max(l[at:end]); load < least {
-			from, to, least, ok = at, end, load, true
+		if slices.Max(l[from:to])+c.load <= full {
+			l.add(from, to, c.load)
+			return from, to, true
 		}
 	}
-	l.add(from, to, c.load)
-	return from, to, ok
+	return 0, 0, false
 }
 
 func (l loads) add(from, to, load int) {

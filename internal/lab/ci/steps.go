@@ -164,7 +164,7 @@ func largeTests(built string) (jobs []*job, err error) {
 				j = packageJob(pkg, "-run", "^"+t.name+"$")
 				j.name, j.test = t.name, t.name
 			}
-			j.claim, j.env = t.claim(lane, 3), []string{"VERDICT_LARGE=1"}
+			j.claim, j.env = t.claim(wideLane, 4), []string{"VERDICT_LARGE=1"}
 			jobs = append(jobs, j)
 		}
 	}

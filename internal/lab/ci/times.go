@@ -37,10 +37,15 @@ func readTimes() (times, error) {
 	return t, nil
 }
 
-// sort puts the widest jobs first, since narrower ones would keep taking their cores, and among equals the longest.
+// sort puts the jobs of over a minute first, since the run would otherwise end with one of them alone.
+// Next come the widest, since narrower ones would keep taking their cores, and among equals the longest.
 func (t times) sort(jobs []*job) {
-	slices.SortStableFunc(jobs, func(a, b *job) int {
-		return cmp.Or(b.claim.cores*b.claim.load-a.claim.cores*a.claim.load, t[b.id()]-t[a.id()], cmp.Compare(a.id(), b.id()))
+	rank := func(j *job) []int {
+		seconds := t[j.id()]
+		return []int{min(seconds/60, 1), j.claim.cores * j.claim.load, seconds}
+	}
+	slices.SortFunc(jobs, func(a, b *job) int {
+		return cmp.Or(slices.Compare(rank(b), rank(a)), cmp.Compare(a.id(), b.id()))
 	})
 }
 
