@@ -63,15 +63,14 @@ func run(ctx context.Context, chosen []string) error {
 		return err
 	}
 	defer os.RemoveAll(m.work)
-	if len(chosen) == 0 {
-		chosen = stepNames()
-		if len(m.cores) < wideLane.cores {
-			chosen = slices.DeleteFunc(chosen, func(name string) bool { return slices.Contains(costliest, name) })
-			fmt.Printf("LEFT OUT for lack of cores: .ci/run %s\n", strings.Join(costliest, " "))
-		}
-	}
 
 	r := &report{out: os.Stdout, began: time.Now()}
+	if len(chosen) == 0 {
+		if len(m.cores) < wideLane.cores {
+			r.leftOut = needManyCores
+		}
+		chosen = slices.DeleteFunc(stepNames(), func(name string) bool { return slices.Contains(r.leftOut, name) })
+	}
 	r.heading(fmt.Sprintf("the build, on %d cores", len(m.cores)))
 	m.runAll(ctx, builds(m.work, slices.Contains(chosen, "race")), r.add)
 	if len(r.failures()) > 0 {

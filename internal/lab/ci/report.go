@@ -9,6 +9,7 @@ import (
 	"io"
 	"regexp"
 	"slices"
+	"strings"
 	"text/tabwriter"
 	"time"
 )
@@ -18,6 +19,7 @@ type report struct {
 	out     io.Writer
 	began   time.Time
 	results []result
+	leftOut []string // steps
 }
 
 func (r *report) heading(title string) {
@@ -54,7 +56,10 @@ func (r *report) finish() error {
 	r.heading("the steps")
 	r.printSteps()
 	for _, f := range failures {
-		fmt.Fprintf(r.out, "FAIL %s\n     to repeat it: .ci/run -only '^%s$' %s\n", f.id(), regexp.QuoteMeta(f.name), f.step)
+		fmt.Fprintln(r.out, "FAIL", f.id())
+	}
+	if len(r.leftOut) > 0 {
+		fmt.Fprintln(r.out, "NOT RUN, since this machine has too few cores: .ci/run", strings.Join(r.leftOut, " "))
 	}
 	all := sum(r.results)
 	fmt.Fprintf(r.out, "%d tests passed, %d failed, %d skipped, in %d jobs and %v\n",

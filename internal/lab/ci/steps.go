@@ -27,12 +27,15 @@ var phases = []phase{
 		{"seeds", script(job{claim: wideLane, clockless: true}, goTest+" "+simulator+" -run ^TestSeeds$ -seeds 3000")},
 		{"proofs", script(job{claim: wideLane, clockless: true}, "proof/run")},
 	}},
-	{title: "the two election timeouts, on real processes", quiet: true, steps: []step{{"timed", timedRuns}}},
+	{title: "the two election timeouts, on real processes", quiet: true, steps: []step{
+		{"timed", verdict("bench faults backlog --strict", "bench faults pending forwarded --strict")},
+		{"chaos", verdict("chaos --nodes 5 --seed 1 --rate 20000 --duration 30s --faults kill,pause,kill-all --expect prompt")},
+	}},
 }
 
-// costliest are the steps that need 75 minutes of two cores between them. A machine with less than a wide lane runs
-// them only when they are named. The step "tests" still plays 300 seeds, and each fuzzer's corpus.
-var costliest = []string{"plant", "fuzz", "seeds", "proofs"}
+// needManyCores lists the steps that a machine with less than a wide lane runs only when they are named.
+// On two cores, five nodes miss the limits of "timed", and the other steps would take two hours.
+var needManyCores = []string{"race", "plant", "fuzz", "seeds", "proofs", "timed"}
 
 const (
 	goTest    = "go test -v -count 1 -timeout 80m"
@@ -192,14 +195,13 @@ func fuzzers(string) (jobs []*job, err error) {
 	return jobs, nil
 }
 
-func timedRuns(built string) (jobs []*job, err error) {
-	for _, command := range []string{
-		"bench faults backlog --strict",
-		"bench faults pending forwarded --strict",
-		"chaos --nodes 5 --seed 1 --rate 20000 --duration 30s --faults kill,pause,kill-all --expect prompt",
-	} {
-		argv := append([]string{filepath.Join(built, "plain", "usual", "verdict")}, strings.Fields(command)...)
-		jobs = append(jobs, &job{name: command, argv: argv, claim: twoWideLanes, shown: true})
+// verdict returns a step that runs the verdict command with each of the given arguments.
+func verdict(commands ...string) func(string) ([]*job, error) {
+	return func(built string) (jobs []*job, err error) {
+		for _, command := range commands {
+			argv := append([]string{filepath.Join(built, "plain", "usual", "verdict")}, strings.Fields(command)...)
+			jobs = append(jobs, &job{name: command, argv: argv, claim: twoWideLanes, shown: true})
+		}
+		return jobs, nil
 	}
-	return jobs, nil
 }
