@@ -7,11 +7,11 @@
 # PATTERN chooses cases by name, and "main" stands for those that a release must meet. With 0 runs they are listed.
 # It is meant for 32 cores. Cases run side by side, each on cores of its own. Variables:
 #   NODE_CORES  that all nodes share under overload (4)
-#   BASELINE    an earlier verdict; the capacity is the higher of the two builds' closed loops
+#   BASELINE    an earlier verdict; the capacity is the higher of the two builds' closed loops, and it runs each sale too, as NAME-old
 #   FLAGS       further flags for 'verdict bench faults' (--record, which checks each history)
 set -uo pipefail
 verdict=$1 runs=${2:-10} pattern=${3:-.}
-[[ $pattern == main ]] && pattern='^(surge-.*|busy-[a-z]*-[0-9]*c|busy-syncs|busy-zones|backlog-20000)$'
+[[ $pattern == main ]] && pattern='^(surge-.*|busy.*-[0-9]*c-.*|busy-syncs|busy-zones|backlog-20000|pending-.*)$'
 node_cores=${NODE_CORES:-4}
 common='--warmup 2s --usual 2s --count 1 --settle 1s --keys 50000'
 shared="--node-cores $node_cores"
@@ -24,7 +24,7 @@ few=$((node_cores * 5 / 2)) many=$((node_cores * 4)) all=${#cores[@]}
 
 # cases prints a line for each: its name, its cores, its kind, and the setting whose capacity its load is a multiple of.
 cases() {
-	for clients in 4 200; do
+	for clients in 4 200 470; do
 		local small="$shared --clients $clients"
 		local large="$small --value-size 16384 --keys 5000"
 		for fault in kill freeze; do
@@ -32,11 +32,16 @@ cases() {
 			echo "surge-3C-$fault-${clients}c-16K|$all|overload-$fault --overload 3|$large"
 			echo "surge-10C-$fault-${clients}c-384B|$all|overload-$fault --overload 10|$small"
 			echo "surge-10C-$fault-${clients}c-16K|$all|overload-$fault --overload 10|$large"
+			echo "surge-3C-$fault-${clients}c-link|$many|overload-$fault --overload 3|$small --client-link 150"
+			echo "surge-10C-$fault-${clients}c-link|$many|overload-$fault --overload 10|$small --client-link 150"
 		done
-		for fault in kill freeze cut; do
-			echo "busy-$fault-${clients}c|$((clients > 4 ? many : few))|busy-$fault|$small"
+		for kind in busy busy-{kill,freeze,cut,pause=135ms,pause=500ms,moving,jitter}; do
+			echo "$kind-${clients}c-384B|$((clients > 4 ? many : few))|$kind --busy 0.8|$small"
+			echo "$kind-${clients}c-16K|$all|$kind --busy 0.8|$large"
 		done
 	done
+	echo "pending-shared|$many|pending-sale $shared --pending 21000 --rate 80000|"
+	echo "pending-4-cores|$all|pending-sale --cores-each 4 --pending 21000 --rate 80000|"
 	for kind in busy busy-kill busy-freeze busy-cut; do
 		echo "$kind-syncs|$few|$kind|$shared --clients 4 --sync-delay 50ms"
 		echo "$kind-zones|$many|$kind|$shared --clients 4 --zone-round-trip 20ms"
@@ -95,7 +100,7 @@ summarize() {
 		$1 != name { flush(); name = $1; met = runs = 0; why = ""; split("", w) }
 		{
 			runs++
-			if ($2 ~ / met( |$)/) met++; else status = 1
+			if ($2 ~ / met( |$)/) met++; else if (name !~ /-old$/) status = 1
 			if (why != " VOID" && match($2, / MISSED [^ ]*|VOID/)) why = $2 ~ /VOID/ ? " VOID" : substr($2, RSTART + 7, RLENGTH - 7)
 			worst("ms", 1, figure("the last at ", ""))
 			worst("%C", -1, figure("commits ", "%"))
@@ -120,7 +125,9 @@ side_by_side "$work/loops" | tee "$work/capacities"
 for ((run = 0; run < runs; run++)); do
 	while IFS='|' read -r name width kind setting; do
 		capacity=$(awk -F'|' -v setting="$setting" '$1 == setting' "$work/capacities" | grep -o '[0-9,]* ops/s' | tr -dc '0-9\n' | sort -n | tail -1)
-		echo "$name|$width|$verdict|$kind $setting --capacity ${capacity:-0} ${FLAGS---record}"
+		words="$kind $setting --capacity ${capacity:-0} ${FLAGS---record}"
+		echo "$name|$width|$verdict|$words"
+		[[ ${BASELINE:-} && $setting ]] && echo "$name-old|$width|$BASELINE|$words"
 	done <"$work/cases"
 done >"$work/jobs"
 side_by_side "$work/jobs" | tee "$work/rows"

@@ -97,6 +97,7 @@ func (b *bench) addFlags(cmd *cobra.Command) {
 	f.Float64Var(&b.Surge.Factor, "surge", 0, "multiply the rate by this `factor` for a while")
 	f.DurationVar(&b.Surge.At, "surge-at", 2*time.Second, "when the surge begins, after the warm-up")
 	f.DurationVar(&b.Surge.For, "surge-for", 5*time.Second, "how long the surge lasts")
+	f.DurationVar(&b.MoveEvery, "move-every", 0, "make other sections the popular ones so often")
 
 	f.IntVar(&b.connections, "connections", 0, "connections in all, rounded up to as many for each leader (default: to suit the rate, or 1,000 if --plain)")
 	f.IntVar(&b.clients, "clients", 0, "Go clients, each with connections of its own (default: one for each worker)")
@@ -118,7 +119,7 @@ func (b *bench) addFlags(cmd *cobra.Command) {
 
 	f.DurationVar(&b.Interval, "interval", b.Interval, "resolution of the timeline in the JSON result")
 	f.BoolVar(&b.ByGroup, "by-group", false, "put each group's settle times in the timeline")
-	f.StringVar(&b.writes, "writes", "", "write each write's group, due time, latency, outcome and send delay to this CSV `file`")
+	f.StringVar(&b.writes, "writes", "", "write each write's group, due time, latency, outcome, send delay and time at a node to this CSV `file`")
 	f.StringVar(&b.record, "record", "", "write a history to this `file`, for 'verdict check'")
 	f.IntVar(&b.Sample, "sample", b.Sample, "record every write, but the reads of only one in `N` keys, among them the hottest")
 	// --sample-writes makes a history --sample times smaller. It is off because 'verdict check' then judges

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallyhoe/verdict/client"
 	"github.com/tallyhoe/verdict/internal/lab/history"
+	"github.com/tallyhoe/verdict/internal/lab/load"
 	"github.com/tallyhoe/verdict/internal/sys/sleep"
 )
 
@@ -164,6 +165,8 @@ func (h *hold) op() *history.Op {
 		Form: history.Library, ID: history.ID(h.outcome.ID), Call: history.At(h.sent), Return: history.At(h.done),
 		Args: []string{"SET", h.seat, history.Value([]byte(burstToken)), "NX", "PX", strconv.FormatInt(burstHoldTime.Milliseconds(), 10)},
 	}
+	op.Held = new(load.HeldPart(&h.outcome))
+	op.Held.Until = min(op.Held.Until, h.done.Sub(h.sent))
 	switch at := h.outcome.Position; h.outcome.Status {
 	case client.Committed:
 		op.Answer, op.Result = history.Committed, []history.Item{history.Won(h.outcome.Won())}

@@ -125,6 +125,7 @@ type Report struct {
 	Keys     int      `json:"keys"`
 	Searched int      `json:"keys_searched"` // by Porcupine
 	Open     int      `json:"open_writes"`   // whose outcome the history does not tell
+	Settling Settling `json:"settling,omitzero"`
 
 	// ClockError was allowed at both ends of every operation.
 	ClockError time.Duration `json:"clock_error_ns,omitempty"`
@@ -206,6 +207,10 @@ func (r *Report) String() string {
 	}
 	fmt.Fprintf(&b, "Porcupine searched %d of %d keys, the hottest of every slot among them. %d writes were left open.\n",
 		r.Searched, r.Keys, r.Open)
+	if s := r.Settling; s.Writes > 0 {
+		fmt.Fprintf(&b, "%d writes across an election took over two timeouts from their calls, and at most %v. None waited over %v for a verdict.\n",
+			s.Writes, s.Call.Round(time.Millisecond), s.Verdict.Round(time.Millisecond))
+	}
 	if r.ClockError > 0 {
 		fmt.Fprintf(&b, "Clocks were allowed an error of %v.\n", r.ClockError.Round(time.Microsecond))
 	}

@@ -14,6 +14,7 @@ import (
 // It holds on to none of its part's memory.
 type noted struct {
 	span
+	held      span // the part in which it had been sent, and had no verdict
 	node      string
 	conn, seq uint32
 	group     int64
@@ -34,7 +35,7 @@ func (s *slot) note(ops []*history.Op) {
 		if s.facts.ElectionTimeout == 0 || !unknown && !slow {
 			continue
 		}
-		n := noted{s.span(op), strings.Clone(op.Node), op.Conn, op.Seq, s.group,
+		n := noted{s.span(op), s.held(op), strings.Clone(op.Node), op.Conn, op.Seq, s.group,
 			isAttempt(op) && !op.IsRead() && (op.Form != history.Library || s.facts.PromptLibrary), op.String()}
 		if unknown && op.Node != "" {
 			s.unknowns = append(s.unknowns, n)
@@ -43,6 +44,14 @@ func (s *slot) note(ops []*history.Op) {
 			s.slow = append(s.slow, n)
 		}
 	}
+}
+
+func (j *judge) held(op *history.Op) span {
+	whole := j.span(op)
+	if op.Held == nil {
+		return whole
+	}
+	return span{whole.call + int64(op.Held.From), whole.ret - (op.Return - op.Call) + int64(op.Held.Until)}
 }
 
 // cutOffOnly checks who said unknown. The promise has a node wait two election
@@ -63,6 +72,9 @@ func (j *judge) cutOffOnly(r, exact *reach) {
 // prompt checks that a write held by a node in the majority was answered within
 // two election timeouts of a new leader. From outside, the leader's first
 // acknowledged write stands for its election, which makes the check lenient.
+//
+// The Go client may keep a write in its queue, or send it again after a verdict. Its two timeouts then
+// begin when it is sent, and the rest of the call shows in [Report.Settling].
 func (j *judge) prompt(r *reach) {
 	leaders := map[int64][]int64{}
 	for _, g := range slices.Sorted(maps.Keys(j.marks)) {
@@ -78,16 +90,33 @@ func (j *judge) prompt(r *reach) {
 		}
 		times := leaders[n.group]
 		i, _ := slices.BinarySearch(times, n.call+clockError)
+		if n.proposal && i < len(times) && times[i] < n.ret {
+			j.report.Settling.add(n, times[i])
+		}
 		for ; n.proposal && i < len(times); i++ {
-			elected, due := times[i], times[i]+2*timeout+clockError
-			if n.ret <= due || blocked > due || i+1 < len(times) && times[i+1] < due+timeout || j.excused(r, n, span{elected, due}) {
+			elected, due := times[i], max(times[i], n.held.call)+2*timeout+clockError
+			if n.held.ret <= due || blocked > due || i+1 < len(times) && times[i+1] < due+timeout || j.excused(r, n, span{elected, due}) {
 				continue
 			}
 			j.fail(Prompt, "group %d had a new leader by %s, but this was still unanswered %v later:\n%s%s", n.group,
-				history.Clock(elected), time.Duration(n.ret-elected), n.text, j.faultsDuring(n.span))
+				history.Clock(elected), time.Duration(n.held.ret-elected), n.text, j.faultsDuring(n.span))
 			break
 		}
 	}
+}
+
+// Settling describes the writes that were open at an election, and whose calls took more than two election timeouts.
+// It includes those that [Prompt] excuses.
+type Settling struct {
+	Writes  int           `json:"writes"`
+	Verdict time.Duration `json:"verdict_ns"` // the longest wait for one, from the election or from sending if that was later
+	Call    time.Duration `json:"call_ns"`    // the longest
+}
+
+func (s *Settling) add(n noted, elected int64) {
+	s.Writes++
+	s.Verdict = max(s.Verdict, time.Duration(n.held.ret-max(elected, n.held.call)))
+	s.Call = max(s.Call, time.Duration(n.ret-n.call))
 }
 
 // newLeaders returns when each term but the first acknowledged its first write.

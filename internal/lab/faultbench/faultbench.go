@@ -38,6 +38,8 @@ type Config struct {
 	Capacity   float64 // operations a second; the kinds "capacity" and "closed" set it
 	MaxRate    float64 // at which the search for capacity stops; zero for no limit
 	Overload   float64 // the rate of a surge, as a multiple of Capacity
+	Busy       float64 // the rate of the busy kinds, likewise
+	ClientLink int     // Mbit/s each way, for all clients together; zero for no limit
 
 	Count  int           // faults of each kind
 	Warmup time.Duration // not measured
@@ -45,6 +47,7 @@ type Config struct {
 	Settle time.Duration // the longest wait for leaders to move back after a fault
 
 	BacklogWrites, BacklogSize int
+	Pending                    int // holds in a burst
 
 	Record   bool   // record each sale's history, and check it
 	Keep     string // a folder for each trial's logs and history, if they are wanted
@@ -95,8 +98,8 @@ func Run(ctx context.Context, cfg Config, kinds []Kind) (rows []*impact.Row, err
 	if cfg.Count < 1 || cfg.Usual < 2*time.Second {
 		return nil, errors.New("a trial needs at least one fault, after at least 2s of usual load")
 	}
-	if cfg.ValueSize < 1 || cfg.Overload < 1 {
-		return nil, errors.New("--value-size and --overload must be at least 1")
+	if cfg.ValueSize < 1 || cfg.Overload < 1 || cfg.Pending < 1 || cfg.Busy <= 0 {
+		return nil, errors.New("--value-size, --overload and --pending must be at least 1, and --busy above 0")
 	}
 	cfg.Progress = cmp.Or(cfg.Progress, io.Discard)
 	if cfg.NodeCores < 0 || cfg.CoresEach < 0 || cfg.NodeCores > 0 && cfg.CoresEach > 0 {

@@ -26,6 +26,11 @@ func (t *trial) buildNetwork(nodes int) (err error) {
 	for i := 1; i <= nodes; i++ {
 		t.hosts[fmt.Sprint("n", i)] = hosts[i]
 	}
+	if t.ClientLink > 0 {
+		if _, err := t.clients.Limit(t.ClientLink); err != nil {
+			return err
+		}
+	}
 	if t.ZoneDelay == 0 {
 		return nil
 	}

@@ -31,10 +31,7 @@ func measureOverload(ctx context.Context, cfg *Config, k Kind) (*impact.Row, err
 	peak, writesPath := cfg.Overload*cfg.Capacity, filepath.Join(t.dir, "writes.csv")
 	flags := []string{
 		fmt.Sprint("--surge=", peak/cfg.rate()), fmt.Sprint("--surge-at=", cfg.Usual), fmt.Sprint("--surge-for=", k.length),
-		"--in-flight=5000000", fmt.Sprint("--workers=", cfg.surgeWorkers(peak)),
-	}
-	if k.harm != nil {
-		flags = append(flags, "--writes="+writesPath)
+		"--in-flight=5000000", fmt.Sprint("--workers=", cfg.surgeWorkers(peak)), "--writes=" + writesPath,
 	}
 	f := impact.Fault{Kind: k.label}
 	var injected time.Time
@@ -53,10 +50,10 @@ func measureOverload(ctx context.Context, cfg *Config, k Kind) (*impact.Row, err
 	f.Start = result.Start.Add(cfg.Usual)
 	f.End = f.Start.Add(k.length)
 	elections, count, err := electionsSince(t.cluster.Nodes(), f.Start)
-	void, f.Elections = errors.Join(void, err), count
+	writes, unread := load.ReadWriteLog(writesPath)
+	void, f.Elections = errors.Join(void, err, unread), count
+	f.Surge = impact.JudgeSurge(writes, f.Start, f.End)
 	if !injected.IsZero() {
-		writes, err := load.ReadWriteLog(writesPath)
-		void = errors.Join(void, err)
 		f.Failover = impact.JudgeFailover(writes, injected, elections, 2*cfg.Cluster.ElectionTimeout+3*t.ZoneDelay)
 	}
 	t.faults = []impact.Fault{f}

@@ -16,24 +16,24 @@ import (
 )
 
 const (
-	burstSize    = 20_000
-	leastPending = burstSize * 95 / 100 // with fewer, the trial is too easy to count
+	leastPending  = 95 // percent; with fewer, the trial is too easy to count
+	coresToSettle = 4  // that each node needs to commit a whole burst within two election timeouts
 )
 
 // A burst is holds on the hottest group, each of a seat of its own, whose leader was killed.
 type burst struct {
-	seats    []string
-	started  []time.Time
-	outcomes []client.Outcome
-	sent     map[client.ID]string // before the kill, and to which node first
-	leader   string
+	seats          []string
+	started, ended []time.Time
+	outcomes       []client.Outcome
+	sent           map[client.ID]string // before the kill, and to which node first
+	leader         string
 
 	frozen, killed time.Time
 }
 
 // measurePending kills a leader that has a burst of holds pending, several times,
 // and times each hold's first verdict from the next election. The client sends
-// what its credit allows and holds the rest, which are judged all the same.
+// what its window allows and holds the rest, which are judged all the same.
 func measurePending(ctx context.Context, cfg *Config, k Kind) (*impact.Row, error) {
 	t, err := startTrial(ctx, cfg, k)
 	if err != nil {
@@ -56,7 +56,8 @@ var hotSale = []string{"--workload=hot-group", "--reads-per-write=1", "--spread-
 
 func (t *trial) killDuringBursts() (*impact.Row, error) {
 	row := &impact.Row{Count: t.Count}
-	fewest, unknown, refused := burstSize, 0, 0
+	fewest, unknown, refused := t.Pending, 0, 0
+	var settled impact.Millis
 	for i := range t.Count {
 		b, err := t.killDuringBurst(i)
 		if err != nil {
@@ -80,6 +81,7 @@ func (t *trial) killDuringBursts() (*impact.Row, error) {
 				direct++
 			}
 			row.Slowest.Write = max(row.Slowest.Write, impact.MillisOf(verdict.Sub(elected)))
+			settled = max(settled, impact.MillisOf(b.ended[j].Sub(elected)))
 			switch o.Status {
 			case client.Unknown:
 				unknown++
@@ -92,10 +94,11 @@ func (t *trial) killDuringBursts() (*impact.Row, error) {
 		fewest = min(fewest, pending)
 		row.Elections += count
 	}
-	row.Note = fmt.Sprintf("at least %d pending at each kill; %d unknown, %d refused", fewest, unknown, refused)
-	row.Require("pending", fewest >= leastPending)
+	row.Note = fmt.Sprintf("at least %d pending at each kill; %d unknown, %d refused; the last at %v", fewest, unknown, refused, settled)
+	row.Require("pending", fewest >= t.Pending*leastPending/100)
 	row.Require("slowest", row.Slowest.Write <= impact.MillisOf(2*t.Cluster.ElectionTimeout))
 	row.Require("commits", unknown+refused == 0)
+	row.Require("settled", t.CoresEach < coresToSettle || settled <= impact.MillisOf(2*t.Cluster.ElectionTimeout))
 	return row, nil
 }
 
@@ -110,10 +113,10 @@ func (t *trial) killDuringBurst(number int) (*burst, error) {
 		return nil, err
 	}
 	b := &burst{
-		started: make([]time.Time, burstSize), outcomes: make([]client.Outcome, burstSize),
-		sent: make(map[client.ID]string, burstSize), leader: leader.Name,
+		started: make([]time.Time, t.Pending), ended: make([]time.Time, t.Pending), outcomes: make([]client.Outcome, t.Pending),
+		sent: make(map[client.ID]string, t.Pending), leader: leader.Name,
 	}
-	for i := range burstSize {
+	for i := range t.Pending {
 		b.seats = append(b.seats, fmt.Sprintf("%s:burst%d:%d", t.hottest, number, i))
 	}
 	var mu sync.Mutex // for b.sent and b.killed
@@ -153,7 +156,7 @@ func (t *trial) killDuringBurst(number int) (*burst, error) {
 		answered.Add(1)
 		b.started[i] = time.Now()
 		clients[i%len(clients)].Start(cmd.Hold([]byte(seat), []byte(seat), time.Hour), func(o client.Outcome) {
-			b.outcomes[i] = o
+			b.outcomes[i], b.ended[i] = o, time.Now()
 			answered.Done()
 		})
 	}

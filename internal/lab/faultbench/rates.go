@@ -85,14 +85,6 @@ func findClosedRate(ctx context.Context, cfg *Config, k Kind) (*impact.Row, erro
 	}, nil
 }
 
-// sellBusily is a sale at 70% of capacity whose refusals are not retried.
-func (t *trial) sellBusily(script func() error) (*load.Result, error) {
-	if t.Capacity == 0 {
-		return nil, errNoCapacity
-	}
-	return t.sell(0.7*t.Capacity, nil, script)
-}
-
 func measureIdle(ctx context.Context, cfg *Config, k Kind) (*impact.Row, error) {
 	t, err := startTrial(ctx, cfg, k)
 	if err != nil {

@@ -3,18 +3,31 @@ package history
 import (
 	"encoding/binary"
 	"errors"
+	"time"
 )
 
 var errMalformed = errors.New("malformed operation")
 
+// The flags of an op.
+const (
+	isFinal = 1 << iota
+	hasHeld
+)
+
 // appendOp encodes op, whose call is counted from that of the op before it in
 // the block. Numbers are varints, and a string or a list follows its length.
 func appendOp(b []byte, op *Op, previousCall int64) []byte {
-	final := byte(0)
+	flags := byte(0)
 	if op.Final {
-		final = 1
+		flags |= isFinal
 	}
-	b = append(b, byte(op.Form), byte(op.Answer), final)
+	if op.Held != nil {
+		flags |= hasHeld
+	}
+	b = append(b, byte(op.Form), byte(op.Answer), flags)
+	if op.Held != nil {
+		b = binary.AppendVarint(binary.AppendVarint(b, int64(op.Held.From)), int64(op.Held.Until))
+	}
 	b = appendString(b, op.Node)
 	b = appendString(b, op.Reason)
 	b = binary.AppendUvarint(b, uint64(len(op.Args)))
@@ -72,7 +85,12 @@ func decodeBlock(block []byte) ([]Op, error) {
 }
 
 func (d *decoder) op(previousCall int64) Op {
-	op := Op{Form: Form(d.byte()), Answer: Answer(d.byte()), Final: d.byte() == 1, Node: d.string(), Reason: d.string()}
+	op := Op{Form: Form(d.byte()), Answer: Answer(d.byte())}
+	flags := d.byte()
+	if flags&hasHeld != 0 {
+		op.Held = &Part{time.Duration(d.int()), time.Duration(d.int())}
+	}
+	op.Final, op.Node, op.Reason = flags&isFinal != 0, d.string(), d.string()
 	op.Args = carve(&d.args, d.length())
 	for i := range op.Args {
 		op.Args[i] = d.string()

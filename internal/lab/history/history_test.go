@@ -22,6 +22,9 @@ func sample(n int) *History {
 			op.Position, op.Result = Position{Group: 1, Offset: 2, Term: 3, Index: uint64(i)}, []Item{Int(-i), Error("no")}
 			rand.Read(op.ID[:])
 		}
+		if i%4 == 0 {
+			op.Held = &Part{From: 5, Until: 1e6}
+		}
 		h.Ops = append(h.Ops, op)
 	}
 	return h

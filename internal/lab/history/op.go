@@ -28,6 +28,10 @@ type Op struct {
 	Call, Return int64 // see Now; for NoAnswer, Return is when the client gave up
 	Final        bool  // a read made after every write had been settled
 
+	// Held is the longest part of a Library call in which a write had been sent, and had no verdict.
+	// It is nil if that is not known, which stands for the whole call.
+	Held *Part
+
 	Answer   Answer
 	Reason   string   // of NotApplied and Unknown; the text of Failed
 	Position Position // of Committed; zero for Plain, which is not told
@@ -37,6 +41,9 @@ type Op struct {
 	// and milliseconds to live (-1 for ever), or Nil alone.
 	Result []Item
 }
+
+// A Part is some of the time of an [Op], counted from its call.
+type Part struct{ From, Until time.Duration }
 
 // IsRead tells a read from a write, and from a question about one.
 func (op *Op) IsRead() bool {
@@ -192,6 +199,9 @@ func (op *Op) String() string {
 	}
 	if len(op.Result) > 0 {
 		fmt.Fprintf(&b, " %v", op.Result)
+	}
+	if h := op.Held; h != nil {
+		fmt.Fprintf(&b, " held from +%v until +%v", h.From.Round(time.Microsecond), h.Until.Round(time.Microsecond))
 	}
 	if op.Final {
 		b.WriteString(" final")

@@ -17,9 +17,10 @@ type Failover struct {
 	Caught    int    `json:"caught"`           // writes that were due, and unanswered, at the fault
 	Committed int    `json:"caught_committed"` // of those
 	Across    int    `json:"across"`           // writes that were open at an election of their group
-	Late      int    `json:"late"`             // of those: their callers had no answer by the limit
-	Slowest   Millis `json:"slowest_ms"`       // of those, from the first such election
-	SendDelay Millis `json:"send_delay_ms"`    // the longest for which the generator itself kept one of those; it counts in Slowest
+	Late      int    `json:"late"`             // of those: they were sent, and had no verdict by the limit
+	Slowest   Millis `json:"slowest_ms"`       // such a verdict, from the first such election, or from sending if that was later
+	Answered  Millis `json:"answered_ms"`      // the last answer to one of their callers, from that election
+	SendDelay Millis `json:"send_delay_ms"`    // the longest for which the generator itself kept one of those; it counts in Answered
 }
 
 // JudgeFailover times each write from the first election that found it open.
@@ -37,12 +38,11 @@ func JudgeFailover(writes []load.Write, fault time.Time, elections Elections, li
 		if i < 0 {
 			continue
 		}
-		waited := load.Never
-		if w.Took != load.Never {
-			waited = w.Took - elections[w.Group][i].Sub(w.Due)
-		}
+		elected := elections[w.Group][i].Sub(w.Due)
+		waited := between(max(elected, w.Held.From), w.Held.Until)
 		f.Across++
 		f.Slowest = max(f.Slowest, MillisOf(waited))
+		f.Answered = max(f.Answered, MillisOf(between(elected, w.Took)))
 		f.SendDelay = max(f.SendDelay, MillisOf(w.SendDelay))
 		if waited > limit {
 			f.Late++
@@ -51,7 +51,14 @@ func JudgeFailover(writes []load.Write, fault time.Time, elections Elections, li
 	return f
 }
 
+func between(from, until time.Duration) time.Duration {
+	if until == load.Never {
+		return load.Never
+	}
+	return until - from
+}
+
 func (f *Failover) String() string {
-	return fmt.Sprintf("%d of %d late, the last at %v (the generator was %v behind); %d%% of %d caught commit",
-		f.Late, f.Across, f.Slowest, f.SendDelay, 100*f.Committed/max(1, f.Caught), f.Caught)
+	return fmt.Sprintf("%d of %d late, the last at %v, answered by %v (the generator was %v behind); %d%% of %d caught commit",
+		f.Late, f.Across, f.Slowest, f.Answered, f.SendDelay, 100*f.Committed/max(1, f.Caught), f.Caught)
 }

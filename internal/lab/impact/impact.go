@@ -26,7 +26,7 @@ const (
 	Flood    Class = "flood"    // nothing is refused, and each second's p99 is under 150 ms
 	Slow     Class = "slow"     // from 1 s on, each second's p99 is at most twice the usual; nothing takes over 250 ms
 	CatchUp  Class = "catch-up" // each second's p99 is at most twice the usual; caught up in 10 s a GB, or in 10 s if that is longer
-	Overload Class = "overload" // 90% of capacity commits, and each write has a verdict within two election timeouts
+	Overload Class = "overload" // 90% of capacity commits, with every confirm; each write that is sent has a verdict within two election timeouts
 	Quiet    Class = "quiet"    // at most one election a minute for each 100 groups
 )
 
@@ -42,6 +42,7 @@ type Fault struct {
 	Settled   time.Time `json:"settled,omitzero"`   // when leaders had stopped moving back
 	Elections int       `json:"elections"`          // new terms from Start until Settled, handovers included
 
+	Surge    *Surge    `json:"surge,omitempty"`    // if it was one, and each write is known
 	Failover *Failover `json:"failover,omitempty"` // if Node failed in a surge
 }
 
@@ -172,13 +173,20 @@ func (s *Sale) judgeOverload(row *Row) {
 		share = min(share, float64(t.WritesDone)/f.End.Sub(f.Start).Seconds()/writeCapacity)
 		verdict = max(verdict, MillisOf(t.Verdict.Max()))
 	}
-	row.Note = fmt.Sprintf("commits %.0f%% of capacity; slowest verdict %v", 100*share, verdict)
+	f := row.Faults[0]
+	row.Note = fmt.Sprintf("commits %.0f%% of capacity; ", 100*share)
+	if f.Surge == nil {
+		row.Note += fmt.Sprint("slowest verdict ", verdict)
+	} else {
+		row.Note, verdict = row.Note+f.Surge.String(), f.Surge.Verdict
+		row.Require("confirms", f.Surge.EndsRefused == 0)
+		row.Require("refusal", f.Surge.Refusal < 5)
+	}
 	if dropped := s.result.Total.Dropped; dropped > 0 {
 		row.Note += fmt.Sprintf(" (the generator had no room for %s)", load.Commas(float64(dropped)))
 	}
 	row.Require("commits", share >= 0.9)
 	row.Require("unknown", s.result.Total.Unknown == 0)
-	f := row.Faults[0]
 	if f.Failover == nil {
 		row.Require("verdict", verdict <= MillisOf(2*s.ElectionTimeout+3*s.RoundTrip))
 		return

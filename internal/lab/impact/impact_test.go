@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/lab/history"
 	"github.com/tallyhoe/verdict/internal/lab/load"
 )
 
@@ -113,22 +114,29 @@ func TestAFaultOutsideTheSaleIsAnError(t *testing.T) {
 func TestASurgeWithAKill(t *testing.T) {
 	elections := Elections{3: {at(11500 * ms), at(11800 * ms)}}
 	write := func(due, took time.Duration, committed bool) []load.Write {
-		return []load.Write{{Group: 3, Due: at(due), Took: took, Committed: committed}}
+		return []load.Write{{Group: 3, Due: at(due), Took: took, Committed: committed, Held: history.Part{Until: took}}}
+	}
+	held := func(from, until time.Duration) []load.Write {
+		return []load.Write{{Group: 3, Due: at(11 * time.Second), Took: 2 * time.Second, Committed: true, Held: history.Part{From: from, Until: until}}}
 	}
 	for name, c := range map[string]struct {
 		writes []load.Write // besides four that are caught, and commit in time
 		spoil  func(*load.Result)
 		missed []string
 	}{
-		"slow, but soon after the election": {writes: write(11*time.Second, 899*ms, true)},
-		"late after the first election":     {writes: write(11*time.Second, 901*ms, true), missed: []string{"verdict"}},
-		"refused late":                      {writes: write(11450*ms, 500*ms, false), missed: []string{"verdict"}},
-		"never":                             {writes: write(11450*ms, load.Never, false), missed: []string{"verdict"}},
-		"one in five caught is refused":     {writes: write(11*time.Second, 450*ms, false)},
-		"two in six":                        {writes: slices.Repeat(write(11*time.Second, 450*ms, false), 2), missed: []string{"caught"}},
-		"unknown":                           {spoil: func(r *load.Result) { r.Total.Unknown++ }, missed: []string{"unknown"}},
-		"slow just after the surge":         {spoil: reads(13500*ms, 1, 60*ms)},
-		"slow long after it":                {spoil: reads(14500*ms, 1, 60*ms), missed: []string{"usual-again"}},
+		"slow, but soon after the election":  {writes: write(11*time.Second, 899*ms, true)},
+		"late after the first election":      {writes: write(11*time.Second, 901*ms, true), missed: []string{"verdict"}},
+		"refused late":                       {writes: write(11450*ms, 500*ms, false), missed: []string{"verdict"}},
+		"sent again after a verdict in time": {writes: held(0, 899*ms)},
+		"sent again after a late one":        {writes: held(0, 901*ms), missed: []string{"verdict"}},
+		"sent after the election":            {writes: held(1601*ms, 2000*ms)},
+		"and late from then":                 {writes: held(1599*ms, 2000*ms), missed: []string{"verdict"}},
+		"never":                              {writes: write(11450*ms, load.Never, false), missed: []string{"verdict"}},
+		"one in five caught is refused":      {writes: write(11*time.Second, 450*ms, false)},
+		"two in six":                         {writes: slices.Repeat(write(11*time.Second, 450*ms, false), 2), missed: []string{"caught"}},
+		"unknown":                            {spoil: func(r *load.Result) { r.Total.Unknown++ }, missed: []string{"unknown"}},
+		"slow just after the surge":          {spoil: reads(13500*ms, 1, 60*ms)},
+		"slow long after it":                 {spoil: reads(14500*ms, 1, 60*ms), missed: []string{"usual-again"}},
 	} {
 		result := steady()
 		if c.spoil != nil {
@@ -142,6 +150,31 @@ func TestASurgeWithAKill(t *testing.T) {
 			t.Fatal(err)
 		}
 		if row := sale.Measure(Overload, faults); !slices.Equal(row.Missed, c.missed) {
+			t.Errorf("%s: missed %v, want %v\n%s", name, row.Missed, c.missed, Table([]*Row{row}))
+		}
+	}
+}
+
+func TestWhatASurgeMayRefuse(t *testing.T) {
+	due := at(11 * time.Second)
+	for name, c := range map[string]struct {
+		write  load.Write
+		missed []string
+	}{
+		"a hold, at once":                    {write: load.Write{Due: due, Took: 4 * ms}},
+		"a hold that the generator kept":     {write: load.Write{Due: due, Took: 54 * ms, SendDelay: 50 * ms}},
+		"a hold, after a wait":               {load.Write{Due: due, Took: 6 * ms}, []string{"refusal"}},
+		"a confirm":                          {load.Write{Due: due, EndsHold: true}, []string{"confirms"}},
+		"nothing, but a verdict is late":     {load.Write{Due: due, Committed: true, Took: 401 * ms, Held: history.Part{Until: 401 * ms}}, []string{"verdict"}},
+		"nothing, after a wait for its turn": {write: load.Write{Due: due, Committed: true, Took: 500 * ms, Held: history.Part{From: 101 * ms, Until: 500 * ms}}},
+	} {
+		f := Fault{Kind: "k", Start: at(10 * time.Second), End: at(13 * time.Second)}
+		f.Surge = JudgeSurge([]load.Write{c.write}, f.Start, f.End)
+		sale, err := NewSale(steady(), []Fault{f}, Setup{ElectionTimeout: 200 * ms, Capacity: 6000})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if row := sale.Measure(Overload, []Fault{f}); !slices.Equal(row.Missed, c.missed) {
 			t.Errorf("%s: missed %v, want %v\n%s", name, row.Missed, c.missed, Table([]*Row{row}))
 		}
 	}

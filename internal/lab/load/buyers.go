@@ -22,6 +22,7 @@ type buyers struct {
 	worker int
 	latest moment   // of the last token
 	show   *section // that the next operation is for, or nil
+	shift  int      // how far the popular sections have moved
 	ahead  order    // the next read
 
 	// How many numbers the writes draw depends on their answers. With dice of their own, a seed
@@ -42,6 +43,8 @@ const (
 const (
 	mapSeats = 8
 	maxParty = 4
+
+	hotSpotStep = 37 // sections; so many that none of the most popular stays so
 )
 
 // newSeed returns the seed of one worker's buyers. Tests fix it.
@@ -55,6 +58,9 @@ func newBuyers(s *Sale, worker int) buyers {
 // arrive draws where the operation that falls due goes. It reports false if that is a show which has yet to open.
 func (b *buyers) arrive(due moment) bool {
 	sinceOpening := due - b.sale.begins
+	if every := b.sale.cfg.MoveEvery; every > 0 && sinceOpening >= 0 {
+		b.shift = int(1+sinceOpening/every) * hotSpotStep
+	}
 	b.show = b.sale.venue.crowded(&b.traffic, sinceOpening)
 	return b.show == nil || sinceOpening >= 0
 }
@@ -81,7 +87,7 @@ func (b *buyers) drawRead() order {
 		}
 		n = mapSeats
 	}
-	return order{kind: Read, seats: adjacent(&b.traffic, b.sale.venue.pick(&b.traffic, b.show), n)}
+	return order{kind: Read, seats: adjacent(&b.traffic, b.sale.venue.pick(&b.traffic, b.show, b.shift), n)}
 }
 
 func (b *buyers) nextWrite(now moment) order {
@@ -99,7 +105,7 @@ func (b *buyers) nextWrite(now moment) order {
 	if b.writes.Float64() < b.sale.cfg.PartyShare {
 		n = 2 + b.writes.IntN(maxParty-1)
 	}
-	return order{kind: Hold, seats: adjacent(&b.writes, b.sale.venue.pick(&b.writes, b.show), n), token: b.newToken(now, false)}
+	return order{kind: Hold, seats: adjacent(&b.writes, b.sale.venue.pick(&b.writes, b.show, b.shift), n), token: b.newToken(now, false)}
 }
 
 // newToken dates tokens a microsecond apart at least, to keep them distinct.

@@ -108,7 +108,7 @@ func (w *worker) sellOne(due, now moment) {
 
 // drop counts an operation that found no room, without starting it.
 func (w *worker) drop(due moment) {
-	o := order{kind: Hold, seats: wholeBlock(w.sale.venue.pick(&w.buyers.traffic, w.buyers.show))}
+	o := order{kind: Hold, seats: wholeBlock(w.sale.venue.pick(&w.buyers.traffic, w.buyers.show, w.buyers.shift))}
 	if w.buyers.reads() {
 		o.kind = Read
 	}

@@ -166,6 +166,10 @@ func (w *worker) record(c *Call, a Answer, end moment) {
 	if c.ID != (history.ID{}) {
 		op.Form, op.ID = history.Library, c.ID
 	}
+	if c.kind != Read && a.Kind != history.NoAnswer && c.timed {
+		c.held.Until = min(c.held.Until, end-c.sent)
+		op.Held = &c.held
+	}
 	if id := c.laterID.Load(); id != nil {
 		op.ID = *id
 	}

@@ -9,10 +9,11 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/lab/history"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
-const writeLogHeader = "group,due_unix_us,took_us,committed,send_delay_us"
+const writeLogHeader = "group,due_unix_us,took_us,committed,send_delay_us,held_from_us,held_until_us,ends_hold"
 
 // A WriteLog is a CSV file with a line for each [Write]. One that was never answered took -1.
 type WriteLog struct {
@@ -33,18 +34,36 @@ func CreateWriteLog(path string) (*WriteLog, error) {
 
 // Add suits Config.Observe. Close reports any error.
 func (l *WriteLog) Add(w Write) {
-	took, committed := w.Took.Microseconds(), int64(0)
-	if w.Took == Never {
-		took = -1
-	}
-	if w.Committed {
-		committed = 1
-	}
 	line := l.out.AvailableBuffer()
-	for _, n := range []int64{int64(w.Group), w.Due.UnixMicro(), took, committed} {
+	for _, n := range [...]int64{
+		int64(w.Group), w.Due.UnixMicro(), toMicros(w.Took), toBit(w.Committed), toMicros(w.SendDelay),
+		toMicros(w.Held.From), toMicros(w.Held.Until), toBit(w.EndsHold),
+	} {
 		line = append(strconv.AppendInt(line, n, 10), ',')
 	}
-	l.out.Write(append(strconv.AppendInt(line, w.SendDelay.Microseconds(), 10), '\n'))
+	line[len(line)-1] = '\n'
+	l.out.Write(line)
+}
+
+func toBit(b bool) int64 {
+	if b {
+		return 1
+	}
+	return 0
+}
+
+func toMicros(d time.Duration) int64 {
+	if d == Never {
+		return -1
+	}
+	return d.Microseconds()
+}
+
+func fromMicros(n int64) time.Duration {
+	if n == -1 {
+		return Never
+	}
+	return time.Duration(n) * time.Microsecond
 }
 
 // Close completes the file.
@@ -56,23 +75,29 @@ func ReadWriteLog(path string) (writes []Write, err error) {
 	if err != nil {
 		return nil, err
 	}
-	for line := range strings.Lines(strings.TrimPrefix(string(text), writeLogHeader+"\n")) {
-		var n [5]int64
+	header, rest, _ := strings.Cut(string(text), "\n")
+	columns := strings.Count(header, ",") + 1
+	if !strings.HasPrefix(writeLogHeader, header) {
+		return nil, fmt.Errorf("%s does not begin with %s", path, writeLogHeader)
+	}
+	for line := range strings.Lines(rest) {
+		var n [8]int64
 		rest := strings.TrimSpace(line)
-		for i := range n {
+		for i := range columns {
 			var field string
 			field, rest, _ = strings.Cut(rest, ",")
 			n[i], err = strconv.ParseInt(field, 10, 64)
 			if err != nil {
-				return nil, fmt.Errorf("%s: %q is not %s", path, line, writeLogHeader)
+				return nil, fmt.Errorf("%s: %q is not %s", path, line, header)
 			}
 		}
-		w := Write{Group: cluster.GroupID(n[0]), Due: time.UnixMicro(n[1]), Took: time.Duration(n[2]) * time.Microsecond, Committed: n[3] == 1}
-		w.SendDelay = time.Duration(n[4]) * time.Microsecond
-		if n[2] < 0 {
-			w.Took = Never
+		if columns < len(n) { // an earlier build, which is being compared with, does not tell when a write was held
+			n[6] = n[2]
 		}
-		writes = append(writes, w)
+		writes = append(writes, Write{
+			Group: cluster.GroupID(n[0]), Due: time.UnixMicro(n[1]), Took: fromMicros(n[2]), Committed: n[3] == 1, SendDelay: fromMicros(n[4]),
+			Held: history.Part{From: fromMicros(n[5]), Until: fromMicros(n[6])}, EndsHold: n[7] == 1,
+		})
 	}
 	return writes, nil
 }

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/tallyhoe/verdict/internal/lab/history"
 )
 
 func TestAWriteLogIsReadBack(t *testing.T) {
@@ -15,6 +17,8 @@ func TestAWriteLogIsReadBack(t *testing.T) {
 	}
 	due := time.UnixMicro(1_900_000_000_000_001)
 	want := []Write{{Group: 63, Committed: true, Due: due, Took: 1500 * time.Microsecond, SendDelay: time.Millisecond}, {Due: due, Took: Never}}
+	want[0].Held, want[0].EndsHold = history.Part{From: 1100 * time.Microsecond, Until: 1400 * time.Microsecond}, true
+	want[1].Held.Until = Never
 	for _, w := range want {
 		log.Add(w)
 	}

@@ -26,13 +26,14 @@ func (n *Network) Cut(links []Link) (heal func() error, err error) {
 
 // An Impairment is what happens to each packet on a link. Those of one link add up.
 type Impairment struct {
-	Delay time.Duration
-	Loss  float64 // the probability that it is dropped
+	Delay  time.Duration
+	Jitter time.Duration // the most of a further delay, which changes ten times a second; packets keep their order
+	Loss   float64       // the probability that it is dropped
 }
 
 // Impair adds i to links, until heal is called.
 func (n *Network) Impair(links []Link, i Impairment) (heal func() error, err error) {
-	return func() error { return n.addImpairment(links, Impairment{-i.Delay, -i.Loss}) }, n.addImpairment(links, i)
+	return func() error { return n.addImpairment(links, Impairment{-i.Delay, -i.Jitter, -i.Loss}) }, n.addImpairment(links, i)
 }
 
 // addImpairment also routes each link through its relay for just as long as it is impaired.
@@ -44,7 +45,7 @@ func (n *Network) addImpairment(links []Link, i Impairment) error {
 			return err
 		}
 		before := *r.impairment.Load()
-		after := Impairment{before.Delay + i.Delay, before.Loss + i.Loss}
+		after := Impairment{before.Delay + i.Delay, before.Jitter + i.Jitter, before.Loss + i.Loss}
 		if err := r.set(after); err != nil {
 			return err
 		}

@@ -13,6 +13,9 @@ import (
 // holds for it. Any beyond those are dropped.
 const relayQueue = 30_000
 
+// jitterSpell is how long one draw of the jitter lasts. With a draw for each packet, the order would make all wait for the longest.
+const jitterSpell = 100 * time.Millisecond
+
 // A relay is a TUN device that gives one link's packets back to the router late,
 // or not at all. It stands in for netem, which some kernels lack.
 type relay struct {
@@ -50,13 +53,19 @@ func (r *relay) set(i Impairment) error {
 func (r *relay) receive(packets chan<- packet) {
 	defer close(packets)
 	buf := make([]byte, 128<<10)
+	var share float64 // of the jitter
+	var drawn time.Time
 	for {
 		size, err := r.device.Read(buf)
 		if err != nil {
 			return
 		}
+		now := time.Now()
+		if now.Sub(drawn) >= jitterSpell {
+			share, drawn = rand.Float64(), now
+		}
 		if i := r.impairment.Load(); rand.Float64() >= i.Loss {
-			packets <- packet{bytes.Clone(buf[:size]), time.Now().Add(i.Delay)}
+			packets <- packet{bytes.Clone(buf[:size]), now.Add(i.Delay + time.Duration(share*float64(i.Jitter)))}
 		}
 	}
 }
