@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/outcome"
+	"github.com/tallyhoe/verdict/internal/model/refusal"
 )
 
 // A conn speaks RESP with no help from the code under test, and never resends.
@@ -32,6 +33,16 @@ func isError(reply any, code string) bool {
 	e, ok := reply.(errorReply)
 	return ok && strings.HasPrefix(string(e)+" ", code+" ")
 }
+
+// refusalOf returns what the manual says of reply, if that is an error of a node or a proxy.
+func refusalOf(reply any) refusal.Refusal {
+	e, _ := reply.(errorReply)
+	r, _ := refusal.Of(string(e))
+	return r
+}
+
+// wasNotRun reports whether a fault or a load has kept a command from running, so that it must have no effect.
+func wasNotRun(reply any) bool { return refusalOf(reply).Passing() && refusalOf(reply).Unrun() }
 
 // dial opens a connection that is closed with the test.
 func dial(t testing.TB, addr string) *conn {

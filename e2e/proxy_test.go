@@ -26,6 +26,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/lease"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
+	"github.com/tallyhoe/verdict/internal/model/refusal"
 	"github.com/tallyhoe/verdict/internal/network/auth"
 	"github.com/tallyhoe/verdict/internal/network/certs"
 )
@@ -184,7 +185,7 @@ func compareProxyWithNode(t *testing.T, seed uint64) (resets int) {
 }
 
 func isUnserved(reply any) bool {
-	return slices.ContainsFunc([]string{"NOTAPPLIED", "NOTREADY", "REFUSED", "UNKNOWN", "COMMITTED"}, func(code string) bool { return isError(reply, code) })
+	return refusalOf(reply).Passing() || refusalOf(reply).Effect == refusal.Done
 }
 
 // refusedAsLate reports whether reply refuses a plain write whose lease can have ended, as that of a large one does on a busy machine.

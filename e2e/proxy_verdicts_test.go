@@ -131,13 +131,31 @@ func TestAProxyDoesNotSayUnknownForALeaderThatIsOnlySlow(t *testing.T) {
 		t.Skip("this machine cannot slow a disk")
 	}
 	t.Parallel()
-	open := mark.OpenBugAtTimes(t, "K38", "unknown, though nothing is cut off")
 	c := startCluster(t, local.Config{Nodes: 1, Groups: 1, SlowDisks: true})
-	conn := dial(t, startSidecar(t, c, "--timeout", "1s").addr)
-	defer c.Nodes()[0].SlowDisk(2 * time.Second)()
-	if reply := conn.do("REQ", newID(), "INCR", "n"); !isError(reply, "NOTREADY") && verdictOf(reply) == "unknown" {
-		open.Errorf("unknown, though nothing is cut off: %v", reply)
+	p := startSidecar(t, c, "--timeout", "1s")
+	writes := [][]any{{"REQ", newID(), "INCR", "n"}, {"ONCE", newID(), "INCR", "n"}, {"INCR", "n"}}
+	var conns []*conn
+	for range writes {
+		conns = append(conns, dial(t, p.addr))
 	}
+	conns[0].store("n", 0)
+	heal := c.Nodes()[0].SlowDisk(2 * time.Second)
+	for i, write := range writes {
+		conns[i].send(write...)
+		must(t, conns[i].flush())
+	}
+	ran := 0
+	for i, conn := range conns {
+		reply, err := conn.receive()
+		must(t, err)
+		if _, counted := reply.(int64); counted || verdictOf(reply) == "committed" {
+			ran++
+		} else if !wasNotRun(reply) && verdictOf(reply) != "not-applied" {
+			t.Errorf("%v got %v, though nothing is cut off", writes[i], reply)
+		}
+	}
+	heal()
+	same(t, resultOf(conns[0].commit(newID(), "INCRBY", "n", 0)), ran)
 }
 
 // The leader's rests leave time for fewer than 40 of these scripts in two election timeouts. Their padding is more than a node reads without credit.

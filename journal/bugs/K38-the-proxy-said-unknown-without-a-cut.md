@@ -1,6 +1,6 @@
 # K38: the proxy said `unknown` without a cut
 
-**Found by** [the audit](../147-the-audit-of-the-new-features.md), whose judge was then loosened to accept it. A model that checked recorded histories [showed it again](history-14-unknown-in-a-cold-start.md). **It is mended in part.**
+**Found by** [the audit](../147-the-audit-of-the-new-features.md), whose judge was then loosened to accept it. A model that checked recorded histories [showed it again](history-14-unknown-in-a-cold-start.md).
 
 **How it showed.** All five machines rebooted, and one stayed down. During the grace period the proxy said `unknown cut-off` hundreds of times, while four nodes were up and connected.
 
@@ -23,11 +23,12 @@ The first version refused only at a node that was in touch with a majority. That
 
 - A write that was on its way when the majority died may have committed, and only a serving group can tell. A proxy that waited for that would outlast its library's timeout. This is a limit.
 - The Go client has no answer for "not this attempt", so a write `WithID` ends as `Unknown` at its `Timeout`. The default of 10 s outlasts the grace period.
-- A leader that has a write may commit nothing in the time that is left, as on a stalled disk. The other four answers ended about when the leaders were elected, and probably had this cause. This is the open bug.
+- A leader that has a write may commit nothing in the time that is left, as on a stalled disk. The other four answers ended about when the leaders were elected, and probably had this cause. This stayed open at first.
   Such a write is in the leader's log, and may yet commit, so no verdict is true. The proxy could only wait, and then a library that gives up would resend its plain writes. It says `unknown overloaded`.
 
 **The cost.** In a failover, a proxy's writes with a client's ID go to the new leader only once the proxy has heard of it.
 
 **Tests.** TestAProxyDoesNotSayUnknownDuringTheGracePeriod, and a falsified record for the judge.
 
-**Expected to fail:** TestAProxyDoesNotSayUnknownForALeaderThatIsOnlySlow
+**The slow leader is mended too.** The reason not to wait was a library's resend, and that is now [refused](../214-a-queue-is-no-evidence.md) or [safe](../215-once.md). So if a write's time ends while its group serves reads, the proxy sends its cancellation again until the log answers.
+The cost is that such a write outlasts `--timeout`, as it would at a node. TestAProxyDoesNotSayUnknownForALeaderThatIsOnlySlow was expected to fail. It now passes, also for a plain write and `ONCE`, and checks each answer against the counter.

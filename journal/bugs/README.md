@@ -1,6 +1,6 @@
 # Single bugs
 
-Those marked **open** are in [the known issues](../../docs/known-issues.md). So are those marked **limit**, whose files argue that what is left has no fix.
+Those marked **open** are in [the known issues](../../docs/known-issues.md). Those marked **limit** are there or in [the fault model](../../docs/fault-model.md#limits), and their files argue that what is left has no fix.
 Some were found twice: A4 is P3, M11 is X8, M14 is F3, S3 is X1, W2 is P5, and W5 is P2.
 
 - [A1. A large MGET brought other clients' replies, or crashed the node](A1-a-call-queued-twice.md)
@@ -443,7 +443,7 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [instant-7. A backup of different instants exited with 0](instant-7-a-backup-of-different-instants-exited-with-0.md)
 - [K1. The originals of three moved folders served at once, without a committed write](K1-three-moved-folders-served-at-once.md)
 - [K9. A deposed leader said `no-room` of a committed ID](K9-a-deposed-leader-said-no-room.md)
-- [K12. `DBSIZE` was wrong in two old libraries](K12-dbsize-in-two-old-libraries.md) **open**
+- [K12. `DBSIZE` was wrong in two old libraries](K12-dbsize-in-two-old-libraries.md)
 - [K13. Time was lost when leaders died before their first stamps](K13-a-trimmed-log-renamed-its-stamp.md)
 - [K15. Suspicions of wrong answers that were never settled](K15-suspicions-that-were-never-settled.md)
 - [K17. After a loss by old copies, the node with the true history panicked at each start](K17-the-true-history-panicked-at-each-start.md)
@@ -457,7 +457,7 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [K31. Each relay that drops large packets delays a write](K31-each-faulty-relay-delays-a-write.md) **open**
 - [K32. Verdicts are late on shared cores, even after a graceful stop](K32-late-verdicts-on-shared-cores.md) **open**
 - [K36. A node whose only way is through a stranger says `unknown`](K36-unknown-beside-a-stranger.md) **open**
-- [K38: the proxy said `unknown` without a cut](K38-the-proxy-said-unknown-without-a-cut.md) **open**
+- [K38: the proxy said `unknown` without a cut](K38-the-proxy-said-unknown-without-a-cut.md)
 - [K40: a second fault loses the answers of a sequence](K40-a-second-fault-loses-a-sequences-answers.md) **open**
 - [K41. New IDs get `EXPIRED` for 61 s after a restore or a lossy recovery](K41-new-ids-expire-after-a-loss.md) **open**
 - [K42. The customer's sale is not carried in full](K42-the-sale-is-not-carried.md) **open**

@@ -56,8 +56,8 @@ func ofCopy(err failure) failure {
 	return err
 }
 
-// refusal returns the reply for a call that was not run.
-func (k *call) refusal(err failure) failure {
+// worded returns the reply for a call that was not run.
+func (k *call) worded(err failure) failure {
 	if k.once {
 		return ofCopy(err)
 	}

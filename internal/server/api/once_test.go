@@ -63,3 +63,12 @@ func TestOnceSpeaksOfOneCopyUnlessItsIDIsVoid(t *testing.T) {
 	starting.send("ONCE "+id+" INCR n", "ONCE "+id+" GET n", "MULTI", "INCR n", "ONCE "+id+" EXEC", "INCR n")
 	starting.want("-COPYREFUSED …starting…", "-NOTREADY …", "OK", "QUEUED", "-COPYREFUSED …", "-NOTREADY …")
 }
+
+func TestAReaderCancelsNoIDWithAnAbortedTransaction(t *testing.T) {
+	r, _, _ := startWithUsers(t)
+	reader, admin, id := r.dial(), r.dial(), testID(1)
+	reader.send("AUTH bob bob", "MULTI", "GET n", "INCR n", "ONCE "+id+" EXEC")
+	reader.want("OK", "OK", "QUEUED", "-NOPERM …", "-EXECABORT …")
+	admin.send("AUTH ann ann", "ONCE "+id+" INCR n")
+	admin.want("OK", "1")
+}

@@ -3,6 +3,8 @@ package api
 import (
 	"slices"
 	"strings"
+
+	"github.com/tallyhoe/verdict/internal/model/refusal"
 )
 
 // A script chooses the text of its errors, and clients act on an error's text: they take it for a verdict, send a whole
@@ -12,12 +14,20 @@ import (
 const scriptMark = "ERR script: "
 
 // reservedStarts are prefixes and not words, since rueidis and others take ASKING for ASK.
-var reservedStarts = []string{
-	"COMMITTED", "UNKNOWN", "NOTAPPLIED", "NOTREADY", "COPYREFUSED", "REFUSED", "EXPIRED", "IDREUSED", "IDAHEAD", "SEALED", "TRIMMED",
-	"OOM", "EXECABORT", "CROSSSLOT", "NOAUTH", "NOPERM", "WRONGPASS", "NOPROTO",
+var reservedStarts = append(ownCodes(),
 	"MOVED", "ASK", "REDIRECT", "TRYAGAIN", "CLUSTERDOWN", "MASTERDOWN", "LOADING", "READONLY", "NOREPLICAS",
 	"ERR max number of clients", "ERR invalid password", "ERR Client sent AUTH", "ERR AUTH", // lost connections, to redis-py or go-redis
 	"Connection is closed", // to ioredis's cluster client
+)
+
+// ownCodes returns those of the server's codes that a command cannot give as its own failure.
+func ownCodes() (codes []string) {
+	for _, r := range refusal.All {
+		if r.Code != "ERR" && r.Code != "WRONGTYPE" {
+			codes = append(codes, r.Code)
+		}
+	}
+	return codes
 }
 
 // reservedAnywhere spoils what ioredis and go-redis look for in the whole of a text.

@@ -31,7 +31,9 @@ type batch struct {
 	lease    lease.Lease
 	named    bool // its client has chosen the ID that it is sent under
 	then     step
-	sequence outcome.Outcome // while its transcript is being fetched
+	request  *request.Request // that the engine has
+	askingOn bool             // it is a cancellation, since the write that it stands for has timed out
+	sequence outcome.Outcome  // while its transcript is being fetched
 }
 
 // A step takes what became of a request to the engine. The body is its items, response or transcript, and is only lent.
@@ -89,6 +91,7 @@ func (b *batch) sendUnlessAhead(report engine.Report, _ []byte) {
 // send gives r to the engine. A write without an ID gets a new one, which r has only once it is finished.
 func (b *batch) send(now time.Duration, r *request.Request, then step) {
 	b.lease, b.named, b.then, b.sent = r.Lease, !r.ID.IsZero(), then, now
+	b.request = r
 	e := b.up.engine
 	var refuse error
 	if now >= b.deadline {
@@ -152,6 +155,14 @@ func (b *batch) Finished(report engine.Report, items []engine.Item) {
 	}
 	if report.Attempts > 1 {
 		b.up.counts.retries.Add(int64(report.Attempts - 1))
+	}
+	if b.askingOn {
+		report = ofTheWrite(report)
+	}
+	b.askingOn = b.isOnlySlow(report)
+	if b.askingOn {
+		b.askOn(report.ID)
+		return
 	}
 	if (report.Status == outcome.Expired || report.Status == outcome.Ahead) && b.needsID() {
 		b.up.dates.forget(b.group)

@@ -1,0 +1,41 @@
+package api
+
+import (
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/tallyhoe/verdict/internal/model/refusal"
+)
+
+func TestEveryErrorInTheSourceHasItsCodeInTheTable(t *testing.T) {
+	text := regexp.MustCompile(`(?:[fF]ailure(?: += |\()|Failf\(|appendFailure\(dst\S*, )"([^"]+)`)
+	found := 0
+	for _, dir := range []string{".", "../proxy", "../../model/syntax"} {
+		paths, _ := filepath.Glob(dir + "/*.go")
+		for _, path := range paths {
+			source, err := os.ReadFile(path)
+			must(t, err)
+			for _, m := range text.FindAllStringSubmatch(string(source), -1) {
+				found++
+				if _, listed := refusal.Of(m[1]); !listed && !strings.HasSuffix(path, "_test.go") {
+					t.Errorf("%s has %q", path, m[1])
+				}
+			}
+		}
+	}
+	if found < 100 {
+		t.Errorf("only %d errors were found", found)
+	}
+}
+
+func TestNoScriptCanGiveAnErrorThatSpeaksForTheServer(t *testing.T) {
+	for _, r := range refusal.All {
+		ownFailure := r.Code == "ERR" || r.Code == "WRONGTYPE"
+		if text := r.Code + " x"; (shownError(text) == text) != ownFailure {
+			t.Errorf("%q is shown as %q", text, shownError(text))
+		}
+	}
+}
