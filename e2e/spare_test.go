@@ -3,6 +3,7 @@ package e2e
 import (
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -50,6 +51,7 @@ func TestRemovedNodeAnswersUntilItStops(t *testing.T) {
 	conn.commit(newID(), "INCR", "sold")
 
 	o.run("remove", spare.Name)
+	sold := 1
 	for ctx := bounded(t); ; must(t, ctx.Err()) {
 		conn.send("REQ", newID(), "INCR", "sold")
 		if conn.flush() != nil {
@@ -58,9 +60,16 @@ func TestRemovedNodeAnswersUntilItStops(t *testing.T) {
 		reply, err := conn.receive()
 		if err != nil {
 			break
-		} else if verdictOf(reply) != "committed" {
+		}
+		// A write may arrive between the start of the stop and the close of its connection.
+		if isError(reply, "NOTREADY this node is stopping,") && strings.Contains(textOf(t, spare.Log), "msg=stopping") {
+			same(t, dial(t, o.Addrs()[0]).served("GET", "sold"), sold)
+			break
+		}
+		if verdictOf(reply) != "committed" {
 			t.Fatalf("a node that is being removed said %v", reply)
 		}
+		sold++
 	}
 	eventually(t, "the removed node stops", func() bool { return spare.State() == local.Down })
 }
