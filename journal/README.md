@@ -206,5 +206,7 @@ Models wrote and checked all of it. An entry describes the code of its time, and
 - [212. No client below level 10](212-no-client-below-level-10.md)
 - [214. A queue is no evidence](214-a-queue-is-no-evidence.md)
 - [215. `ONCE`: an ID for a library's writes](215-once.md)
+- [237. CI in lanes](237-ci-in-lanes.md)
+- [238. Tests that are not about time](238-tests-that-are-not-about-time.md)
 - [250. Orders that wait for nobody](250-orders-that-wait-for-nobody.md)
 - [251. After a cut, the lanes return together](251-lanes-return-together.md)
