@@ -19,7 +19,7 @@ These were argued, not measured. `server/outdated.go` has the rules. A waiting n
 - **A waiting node takes the level of any member that has one,** and not its own newest. An old copy of a folder in a cluster at level 10 would otherwise shut the other nodes out. `finalize` looks for such a member first.
 - **Most nodes must answer, and none with an earlier release.** That guards against a mistake: a node that is merely cut off from a serving cluster would be pinned for good. `--gone` overrules the count, for a salvage.
 - **The level is stored beside the map,** since the placement group may be down for good. The controller copies it into the map.
-- **The level is written only after the folder has opened.** The first plan wrote it into the closed folder. But the sync mark follows the small files, so that would have cost each node its proof, and three of five could not have started unaided.
+- **The level is written only after the folder has opened.** The first plan wrote it into the closed folder. But the sync mark follows the small files, so that would have cost each node its proof.
 
 A start now reads the level before the log, which is what [roll-1](bugs/roll-1-the-previous-release-panics-on-a-newer-log.md) lacked.
 
@@ -30,6 +30,19 @@ The review wanted `Fits`, `errMisjudged` and the `old.go` files deleted too. The
 A leader no longer forecasts an old entry. It counts one as a full load, and so applies it before it decides a write.
 
 `TestDigest` printed the same for 100 seeds before and after the deletions, with the simulator at levels 10 and 11 in both.
+
+## Runs with the old binaries
+
+Five nodes took plain writes from one client throughout. First one node got the new binary too early, and went back. Then all were killed, and upgraded with some lost, which returned with the old binary, and at last with the new one.
+The early node's folder kept every byte and date. The lost ones served nothing, and joined once upgraded. One run each, on a busy machine:
+
+| From | Lost | From `finalize` to ready | Acknowledged writes | Missing |
+|---|--:|---|--:|--:|
+| d0d74786 | 2 | It took `recover`. | 15,908 | 0 |
+| 7ce2934a | 1 | 6.1 s, of which 5 are the grace period | 12,584 | 0 |
+| d6876b1 | 1 | 6.1 s | 13,291 | 0 |
+
+**A wrong guess.** Three of five were expected to start unaided, by their sync marks. But marks count only beside a node that has stayed up, so this is the usual wait after a power cut.
 
 ## What did not end
 
@@ -42,7 +55,7 @@ A leader no longer forecasts an old entry. It counts one as a full load, and so 
 | All seeds and stories of the simulator | They began at level 8 or 9 unless they asked for more, and now at 10. A quarter of the seeds finalize to 11 on the way, and half begin there. The stories with sync marks no longer run with one fence for all; those scripts keep their seeds. |
 | `commitNoFurther`, for the two tests of holds that ran out before a leader | It lowered an acknowledgement's index and left its fingerprint, which level 10 takes for another history. It now clears that. |
 | TestBeforeFinalizeADeposedLeaderDoesNotSayNoRoomOfACommittedID | An ordinary test. |
-| Two planted bugs of `rejoin` | Their patches name the lines that remain. |
+| Three planted bugs of `rejoin` | Their patches name the lines that remain. "A start without a proof gets no fence of its own" is then the same patch as "raises no fence", and is merged with it. "A restart forgets the fence" was caught only at level 9, so TestAVoterThatHasLostItsMarkStillCatchesAFolderThatHasRunElsewhere has a new case for it. |
 | TestBeforeFinalizeALeaderKeepsTooMuchWorkOutOfTheLog | TestTooMuchWorkFailsThoughTheLeaderCouldNotForeseeIt, at levels 10 and 11, where replicas stop the write, or refuse it. |
 | `atBothLevels`, FuzzEncodedWrites and the shortage test of `machine` | Levels 10 and 11, in place of 9 and 11, since no leader proposes at 9. The replay at 9 keeps its tests and its digest, and TestALeaderDecidesNoWriteBehindAnOldEntry is new. |
 | TestAnOldEntryOfCopiesIsAppliedInLittleMemory, marked for data-2 | TestAnOldEntryOfCopiesTakesLittleMoreMemoryThanItsData. **It demands less:** the old one wanted 100 MB of confirmed values in 64 MiB. |

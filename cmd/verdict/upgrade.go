@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -42,6 +43,9 @@ an answer from most nodes, and the others follow when they start with this relea
 			return printJSON(cmd.OutOrStdout(), u)
 		}
 		printUpgrade(cmd.OutOrStdout(), u)
+		if args[0] == "finalize" && slices.ContainsFunc(u.Nodes, func(n server.UpgradeNode) bool { return !n.Up }) {
+			fmt.Fprintln(cmd.OutOrStdout(), "Start the missing nodes with this release. If groups wait for them, 'verdict status' says how to go on without.")
+		}
 		return nil
 	}
 	root.AddCommand(cmd)

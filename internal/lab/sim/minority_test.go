@@ -47,9 +47,11 @@ func TestAnotherStartDoesNotEndTheProofOfAVoterThatIsDown(t *testing.T) {
 
 // Of those that the original meets, only b has backed the other run, and b has since lost its mark.
 func TestAVoterThatHasLostItsMarkStillCatchesAFolderThatHasRunElsewhere(t *testing.T) {
+	const laterRestart = "the fence for all outlasts a restart"
 	for name, rebooted := range map[string]func(*stage) []*node{
 		"its leader tells it the fence": func(s *stage) []*node { return []*node{s.b} },
 		"all have forgotten the fence":  func(s *stage) []*node { return []*node{s.leader, s.b, s.c, s.d} },
+		laterRestart:                    func(s *stage) []*node { return []*node{s.leader, s.b, s.c, s.d} },
 	} {
 		t.Run(name, func(t *testing.T) {
 			tellWithMarks(t, 5, func(s *stage) {
@@ -71,6 +73,9 @@ func TestAVoterThatHasLostItsMarkStillCatchesAFolderThatHasRunElsewhere(t *testi
 				s.within(3*grace, "they rejoin", func() bool { return s.b.replica(0).Trusted && s.c.replica(0).Trusted })
 				s.leader.crash(true)
 				s.d.crash(true)
+				if name == laterRestart {
+					s.restartTogether(s.b, s.c)
+				}
 				s.a.changePlace()
 				s.a.rollBack(s.a.copies[0])
 				s.start(s.a)
