@@ -43,7 +43,7 @@ type vitals struct {
 type vitalsReply struct {
 	Report  placement.Report `json:"report"`
 	Vitals  vitals           `json:"vitals"`
-	Traffic *traffic.Summary `json:"traffic"` // nil from an earlier release
+	Traffic *traffic.Summary `json:"traffic"`
 }
 
 func (rp *reporter) vitals(ctx context.Context, _ none) (vitalsReply, error) {

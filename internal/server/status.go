@@ -126,7 +126,7 @@ func statusOf(m *cluster.Map, found findings) Status {
 			WeakFor: v.WeakFor(n.ID),
 		}
 		if up {
-			node.Release = cluster.Release{Name: report.Release.Name, Levels: report.Release.Explicit()}
+			node.Release = report.Release
 		}
 		if err := found.failures[n.ID]; err != nil {
 			node.Failure = err.Error()

@@ -62,7 +62,7 @@ func (f *founder) checkRoundTrips(ctx context.Context, m *cluster.Map) error {
 	}
 	timeout := m.Settings.ElectionTimeout
 	_, errs := eachOf(foundingCalls, m.Nodes, func(n cluster.Node) (none, error) {
-		// A node of an earlier release lacks the verb, and one that is down fails the founding later.
+		// A node that is down fails the founding later.
 		slowest, _ := call[timedTrip](ctx, f.calls, workTimeout, n.Peer, "trips", tripsRequest{neighbours[n.ID], timeout / timeoutTrips})
 		return none{}, checkTrip(m, link{n.ID, slowest.To}, slowest.Trip, timeout)
 	})

@@ -189,7 +189,7 @@ func members(c *codec, m *cluster.Members) {
 		number(c, &x.Node)
 		role := m.RoleOf(*x)
 		if m.Swap.In == x.Replica || m.Swap.Out == x.Replica {
-			role = cluster.Members{}.RoleOf(*x) // a swap has its own fields, and older releases take any other role for a learner's
+			role = cluster.Members{}.RoleOf(*x) // a swap has its own fields
 		}
 		if number(c, &role); c.decoding {
 			m.SetRole(x, role)

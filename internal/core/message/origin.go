@@ -77,9 +77,7 @@ func (s *Status) fields(c *codec) {
 	number(c, &s.SteadyEcho)
 	flag(c, &s.Live)
 	flag(c, &s.Reply)
-	if !c.decoding || len(c.buf) > 0 { // earlier releases neither send nor read it
-		flag(c, &s.CancelBacklog)
-	}
+	flag(c, &s.CancelBacklog)
 }
 
 // A MembersRequest asks a replica for its group's members, as a linearizable read.

@@ -2,8 +2,7 @@ package cluster
 
 import "fmt"
 
-// Levels are the levels at which a release can be a member of a cluster. The zero
-// value stands for the release that did not name them, which has only the first.
+// Levels are the levels at which a release can be a member of a cluster.
 type Levels struct {
 	Oldest Level `json:"oldest_level"`
 	Newest Level `json:"newest_level"`
@@ -12,14 +11,8 @@ type Levels struct {
 // OwnLevels returns those of this release.
 func OwnLevels() Levels { return Levels{OldestLevel, NewestLevel} }
 
-// Explicit returns ls, or what it stands for if it is zero.
-func (ls Levels) Explicit() Levels {
-	return Levels{max(ls.Oldest, firstLevel), max(ls.Newest, firstLevel)}
-}
-
 // Check returns an error, worded for a node with these levels, if it cannot be a member of a cluster at level l.
 func (ls Levels) Check(l Level) error {
-	ls = ls.Explicit()
 	switch {
 	case l > ls.Newest:
 		return fmt.Errorf("the cluster is at level %d, and this release supports only up to level %d; run a newer release", l, ls.Newest)

@@ -33,7 +33,7 @@ function duration(ns) {
 
 // releases counts the nodes that run each release.
 function releases(nodes) {
-  const names = nodes.filter(n => n.release).map(n => n.release.name ?? 'an earlier release');
+  const names = nodes.filter(n => n.release).map(n => n.release.name ?? 'an unnamed release');
   return [...new Set(names)].map(name => `${name} on ${count(names.filter(other => other === name).length, 'node')}`);
 }
 
