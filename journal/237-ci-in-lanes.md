@@ -36,7 +36,7 @@ A test's own source says what it bears:
 | Job | Gets |
 |---|---|
 | A test of `e2e` without `t.Parallel`, and `internal/server` | Four cores to itself |
-| A test with `t.Parallel` | Four cores, among four jobs; among three under the race detector |
+| A test with `t.Parallel` | Four cores, among four jobs; among two under the race detector |
 | Another package | Four cores, among three jobs |
 | A large test | Eight cores: alone, or among four if it is parallel |
 | The simulator, the proofs, a fuzzer | Cores that no node has. Under 16 cores: all of them, at the idle priority. |
@@ -50,17 +50,19 @@ Data stays on the real disk: in memory the tests would be steadier, but easier.
 - Each package first had four cores to itself. Many only wait: `client` took 39 s, and 6 s of processor time.
 - The widest jobs first started first. A parallel large test of 384 s then started last, and ended the run alone. Jobs of over a minute now go first.
 - Large tests were to get four cores. TestRunawayScriptsCauseNoElection had a read refused when other tests were started on its two cores, as in [200](200-tests-on-real-nodes-under-load.md). They had a whole machine before, so they get eight.
+- Three tests were to share a lane under the race detector. On a lane of two cores, TestAScriptLoadedAtAProxyRunsInOrderThroughAFailover then had a script refused as overloaded, which is a true answer that it does not accept. Two share a lane now.
+- The old script counted the races in storage as work without a clock. At the idle priority, a store took over its 3 s to close, and TestPackingTokensChangesForNoMixWhichLogCounts failed. They now have cores of their own.
 - Compiling a planted bug with `GOGC=800` took 17.7 s of processor time, against 19.4. That is too little to keep.
 - A folder for each job made one test's socket path too long. That test now uses a socket without a path.
 
 ## The time on 32 cores
 
-The jobs' times, multiplied by the cores that they hold, predict about 19 minutes: one to build, eleven for the first steps, six for the large tests, and one for the timed runs. The goal was 15.
+The jobs' times, multiplied by the cores that they hold, predict about 20 minutes: one to build, twelve for the first steps, six for the large tests, and one for the timed runs. The goal was 15.
 The difference is mostly cores that a test holds and does not use. Four cores for a large test would save two minutes, at the risk that is described above. To run the simulator at the idle priority on the nodes' cores would save about four.
 
 ## Two cores
 
-`tests` took 22 minutes without the simulator's package, and `large` 21. `chaos` passed. The two runs of `bench faults --strict` missed their limits, and so did those of 1b9dac7c:
+`tests` took 22 minutes without the simulator's package, `large` 21, and `upgrades` 8. `chaos` passed. The two runs of `bench faults --strict` missed their limits, and so did those of 1b9dac7c:
 
 | Two busy cores | Now | 1b9dac7c |
 |---|--:|--:|

@@ -125,11 +125,11 @@ func raceTests(built string) ([]*job, error) {
 	if err != nil {
 		return nil, err
 	}
-	jobs, err := eachTest(filepath.Join(built, "race"), func(t test) claim { return t.claim(lane, 3) }, "-test.short")
+	jobs, err := eachTest(filepath.Join(built, "race"), func(t test) claim { return t.claim(lane, 2) }, "-test.short")
 	for _, pkg := range packages {
 		j := packageJob(pkg, "-race", "-short")
 		if strings.HasPrefix(pkg, "./internal/storage/") {
-			j.claim, j.clockless = lane, true
+			j.claim = lane // their crash tests keep it busy
 		}
 		if pkg != simulator {
 			jobs = append(jobs, j)
