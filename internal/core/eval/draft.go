@@ -25,6 +25,8 @@ type draft struct {
 	heldChanges []heldChange     // in the order of the effects
 	heldByPool  map[uint64]int64 // their sums
 
+	rows kv.RowChanges // by the effects, each tagged with its place among them
+
 	states []state
 	index  map[string]int
 
@@ -63,11 +65,12 @@ func (d *draft) reset(view kv.View) {
 	clear(d.states)
 	d.states, d.index, d.searched, d.creations, d.created = d.states[:0], nil, 0, nil, nil
 	if cap(d.effects) > maxReusedEffects {
-		d.effects, d.states, d.heldChanges, d.heldByPool = nil, nil, nil, nil
+		d.effects, d.states, d.heldChanges, d.heldByPool, d.rows = nil, nil, nil, nil, kv.RowChanges{}
 	}
 	d.view, d.effects, d.taken, d.read = view, d.effects[:0], 0, false
 	d.heldChanges, d.meter, d.abridged, d.grew = d.heldChanges[:0], meter{}, false, false
 	clear(d.heldByPool)
+	d.rows.Undo(0)
 }
 
 func (d *draft) add(e effect.Effect) {
@@ -113,6 +116,7 @@ func (d *draft) undo(n int) {
 		}
 		*s = state{}
 	}
+	d.rows.Undo(uint64(n))
 	clear(d.effects[n:])
 	d.effects, d.states = d.effects[:n], d.states[:min(n, len(d.states))]
 	for last := len(d.heldChanges) - 1; last >= 0 && d.heldChanges[last].effects > n; last-- {
@@ -134,6 +138,22 @@ func (d *draft) get(key []byte) kv.Key {
 	k := d.stateAt(d.find(key), key)
 	k.Value = slices.Clip(k.Value)
 	return k
+}
+
+// rank is [kv.Order.Rank] under the effects.
+func (d *draft) rank(p effect.Position) int { return d.rows.Rank(d.view, p) }
+
+// appendRows is [kv.Order.Rows] under the effects.
+func (d *draft) appendRows(dst []kv.Row, rank, most int) []kv.Row {
+	start := len(dst)
+	dst = d.rows.Rows(d.view, dst, rank, most)
+	d.catchUp()
+	for i := start; i < len(dst) && len(d.effects) > 0; i++ {
+		if last := d.find(dst[i].Key); last >= 0 {
+			dst[i].Value = d.states[last].Value
+		}
+	}
+	return dst
 }
 
 // original returns key as it is in the view.
@@ -210,7 +230,7 @@ func (d *draft) lastCreation(key []byte) uint64 {
 	d.catchUp()
 	for ; d.searched < len(d.states); d.searched++ {
 		e, s := d.effects[d.searched], d.states[d.searched]
-		if e.Kind != effect.Put || d.stateAt(s.previous, e.Key).Present() {
+		if e.Kind != effect.Put || e.Type == effect.Row || d.stateAt(s.previous, e.Key).Present() {
 			continue
 		}
 		if d.creations == nil {
@@ -231,7 +251,8 @@ func (d *draft) grows() bool {
 
 func (d *draft) growsBy(e effect.Effect) bool {
 	if e.Kind == effect.Put || e.Kind == effect.Patch {
-		return e.Type != effect.DeletedPool && outgrows(d.original(e.Key), int(e.Offset)+len(e.Value))
+		frees := e.Type == effect.DeletedPool || e.Type == effect.Row && effect.PartOfRow(e.Key) == effect.Endings
+		return !frees && outgrows(d.original(e.Key), int(e.Offset)+len(e.Value))
 	}
 	return e.Kind == effect.Append && len(e.Value) > 0
 }

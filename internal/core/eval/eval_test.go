@@ -98,7 +98,7 @@ func show(v value.Value) string {
 	switch {
 	case v.Failed():
 		return "-" + v.Message()
-	case v.Kind == value.Array:
+	case v.Kind.IsAggregate():
 		var elements []string
 		for e := range v.Elements() {
 			elements = append(elements, show(e))
@@ -110,7 +110,7 @@ func show(v value.Value) string {
 		return "+OK"
 	case v.Kind == value.Status:
 		return "+" + string(v.Body)
-	case v.Kind == value.Bytes:
+	case v.Kind == value.Bytes, v.Kind == value.Double:
 		return "$" + string(v.Body)
 	}
 	return "nil"

@@ -84,10 +84,10 @@ func rename(t *Tx, args [][]byte) value.Value {
 	switch {
 	case !k.Present():
 		return errNoKey
-	case k.Type != effect.String:
+	case k.Type == effect.Pool:
 		return value.Of(value.WrongType)
 	case !bytes.Equal(args[1], args[2]):
-		t.Delete(args[1])
+		t.add(effect.Effect{Kind: effect.Delete, Key: t.copy(args[1])}) // not Delete, which would end a collection's rows
 		t.replace(args[2], k)
 	}
 	return value.Of(value.OK)
@@ -111,18 +111,21 @@ func copyKey(t *Tx, args [][]byte) value.Value {
 	replace, _ := syntax.ParseCopy(args)
 	k := t.Get(args[1])
 	switch {
-	case k.Type != effect.String:
+	case k.Type == effect.Pool:
 		return value.Of(value.WrongType)
 	case !k.Present(), !replace && t.Get(args[2]).Present():
 		return value.Int(0)
+	case k.Type.IsCollection() && effect.HeadOf(k.Value).ID != 0:
+		t.copyCollection(args[2], k)
+	default:
+		t.replace(args[2], k)
 	}
-	t.replace(args[2], k)
 	return value.Int(1)
 }
 
 // replace is Put for a key that may have another type. A key keeps its type for as long as it is present.
 func (t *Tx) replace(key []byte, k kv.Key) {
-	if t.Get(key).Type != k.Type {
+	if t.Get(key).Type != k.Type || k.Type.IsCollection() {
 		t.Delete(key)
 	}
 	t.Put(key, k)

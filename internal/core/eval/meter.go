@@ -1,6 +1,8 @@
 package eval
 
 import (
+	"cmp"
+
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/effect"
 	"github.com/tallyhoe/verdict/internal/model/value"
@@ -14,6 +16,20 @@ const (
 	keptWork  = 32      // a byte that takes new memory
 	keyWork   = 1 << 10 // a key that is named, or an effect
 	digitWork = 256     // a digit of a float, read or written
+
+	packedWork  = 32      // a member in a head that is opened
+	changeWork  = 8 << 10 // a row that changes, besides its effect
+	patternWork = 8       // a byte of a pattern, against a byte of a name
+	searchReads = 4       // a search by order or by rank counts as so many members that are read
+
+	maxChanged = 20_000  // rows, by one write: more than a command can name
+	maxRead    = 250_000 // members, by one read or write
+)
+
+var (
+	errManyChanges  = value.ErrorOf("ERR too much work: a write or transaction may change 20,000 members; nothing was changed, so do it in steps")
+	errManyReads    = value.ErrorOf("ERR too much work: a command or transaction may read 250,000 members; nothing was changed, so read in steps")
+	errLargeListing = value.ErrorOf("ERR reply too large: the limit for members is 4 MiB; nothing was changed, so read in steps")
 )
 
 var errTooMuchWork = value.ErrorOf("ERR too much work: a write or transaction may store or copy about 32 MiB, or make 1,000 changes to a value of 1 MiB; nothing was changed")
@@ -23,6 +39,9 @@ type meter struct {
 	work    int64
 	limited bool
 	replied int // bytes, which have a limit of their own
+
+	changes, reads int          // of members
+	passed         *value.Value // the error of a limit on members
 
 	mayGoOn func() bool // is asked once, when the work passes askAt
 	askAt   int64
@@ -36,10 +55,35 @@ func (m *meter) charge(work int) {
 	}
 }
 
+func (m *meter) chargeForChange() {
+	m.charge(changeWork)
+	m.changes++
+	m.mayChange(0)
+}
+
+// mayChange reports whether so many more rows may change. If not, the write fails.
+func (m *meter) mayChange(n int) bool {
+	if m.changes+n > maxChanged {
+		m.passed = &errManyChanges
+	}
+	return !m.stopped()
+}
+
+func (m *meter) chargeForReads(n int) {
+	m.charge(n * keyWork)
+	m.reads += n
+	if m.reads > maxRead {
+		m.passed = &errManyReads
+	}
+}
+
+// whyStopped returns the reply of a command that has been stopped.
+func (m *meter) whyStopped() value.Value { return *cmp.Or(m.passed, &errTooMuchWork) }
+
 func (m *meter) exceeded() bool { return m.work > MaxWork }
 
 // stopped reports whether the write has failed, so that nothing that it yields from now on counts.
-func (m *meter) stopped() bool { return m.limited && m.exceeded() || m.refused }
+func (m *meter) stopped() bool { return m.limited && m.exceeded() || m.refused || m.passed != nil }
 
 // Work returns that of the last Run, with the keeping of its reply.
 func (e *Evaluator) Work() int64 { return e.tx.work + WorkOfBytes(e.tx.replied) }
@@ -49,6 +93,9 @@ func (e *Evaluator) Exceeded() bool { return e.tx.exceeded() }
 
 // Abridged reports whether the effects of the last Run lack values that later ones overwrite. They still leave the right state.
 func (e *Evaluator) Abridged() bool { return e.tx.abridged }
+
+// ReadEffort returns what the last evaluated read has done besides finding one key, as bytes of an answer that take as long to make.
+func (e *Evaluator) ReadEffort() int { return int(max(e.tx.work-keyWork, 0) / 32) }
 
 // WorkOfBytes returns the work of keeping so many bytes.
 func WorkOfBytes(n int) int64 { return keptWork * int64(n) }

@@ -67,17 +67,30 @@ func incrByFloat(t *Tx, args [][]byte) value.Value {
 		return value.Of(value.WrongType)
 	case badOld != nil || badBy != nil:
 		return failure(syntax.ErrNotFloat)
-	case old.IsInf() || by.IsInf():
+	}
+	sum := t.addFloats(old, by)
+	if !sum.Failed() {
+		k.Value = sum.Body
+		t.Put(args[1], k)
+	}
+	return sum
+}
+
+func (t *Tx) parseFloat(word []byte) (*big.Float, error) {
+	t.chargeForDigits(min(len(word), syntax.MaxFloatText))
+	return syntax.ParseFloat(word)
+}
+
+// addFloats returns the text of a sum, or an error. It changes a.
+func (t *Tx) addFloats(a, b *big.Float) value.Value {
+	if a.IsInf() || b.IsInf() {
 		return errNotFinite
 	}
-	t.chargeForSum(old, by)
-	sum := old.Add(old, by)
-	if sum.MantExp(nil) > syntax.MaxExponent {
+	t.chargeForSum(a, b)
+	if a.Add(a, b).MantExp(nil) > syntax.MaxExponent {
 		return errNotFinite
 	}
-	k.Value = t.floatText(sum)
-	t.Put(args[1], k)
-	return value.BytesOf(k.Value)
+	return value.BytesOf(t.floatText(a))
 }
 
 // INCREX replies with the new value, and what was added. A float's mantissa holds the sum of any two 64-bit integers.

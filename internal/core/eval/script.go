@@ -56,6 +56,7 @@ type scriptHost struct {
 const (
 	keySteps     = 15
 	effectSteps  = 50
+	memberSteps  = 5 // one that is read
 	errorSteps   = 30
 	floatSteps   = 5000 // for decimal arithmetic of extended precision
 	bytesPerStep = 128  // of its keys' values, which it may copy
@@ -65,14 +66,14 @@ const (
 
 // Call implements [lua.Host].
 func (h *scriptHost) Call(args [][]byte) (value.Value, lua.Cost) {
-	before := len(h.tx.effects)
+	before, reads := len(h.tx.effects), h.tx.reads
 	h.steps = 0
 	reply, err := h.evaluate(args)
 	h.tx.beyond = h.tx.beyond || syntax.IsLimit(err) || reply.Kind == value.TooLarge || reply.Kind == value.ReplyTooLarge
 	if err != nil {
 		reply, h.steps = value.ErrorOf(err.Error()), h.steps+errorSteps
 	}
-	cost := lua.Cost{Steps: h.steps}
+	cost := lua.Cost{Steps: h.steps + memberSteps*(h.tx.reads-reads)}
 	for _, e := range h.tx.effects[before:] {
 		cost.Steps += effectSteps
 		if e.Kind == effect.Patch { // which counts as a Put of the whole value
@@ -96,12 +97,16 @@ func (h *scriptHost) evaluate(args [][]byte) (none value.Value, err error) {
 		return value.WithBody(value.Status, []byte("PONG")), nil
 	case c == nil || c.IsScript():
 		h.tx.beyond = true
-		return none, syntax.Failf("ERR Unknown Redis command called from script: %s; a script has those on strings, keys and pools, and TIME", syntax.Quote(args[0]))
+		has := "strings, collections, keys and pools"
+		if h.tx.rules.Level < cluster.CollectionLevel {
+			has = "strings, keys and pools"
+		}
+		return none, syntax.Failf("ERR Unknown Redis command called from script: %s; a script has those on %s, and TIME", syntax.Quote(args[0]), has)
 	case !c.Takes(len(args)):
 		return none, syntax.ErrArity(c.Name)
 	case h.readOnly && !c.Reads:
 		return none, syntax.Failure("ERR Write commands are not allowed from read-only scripts.")
-	case c.Name == "incrbyfloat" || c.Name == "increx":
+	case c.Name == "incrbyfloat" || c.Name == "increx" || c.Name == "hincrbyfloat":
 		h.steps += floatSteps
 	}
 	if c.Reads {

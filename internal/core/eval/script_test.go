@@ -63,7 +63,7 @@ func TestAScriptThatFailsChangesNothing(t *testing.T) {
 		"return redis.error_reply('SOLDOUT sorry')":                        "SOLDOUT sorry",
 		"redis.call('incr', KEYS[1])":                                      "not an integer",
 		"redis.call('get', 'elsewhere')":                                   "outside the slot",
-		"redis.call('hset', KEYS[1], 1, 2)":                                "Unknown Redis command",
+		"redis.call('pfadd', KEYS[1], 1, 2)":                               "Unknown Redis command",
 		"redis.call('eval', 'return 1', 1, KEYS[1])":                       "Unknown Redis command",
 		"redis.call('get')":                                                "wrong number",
 		"while true do end":                                                "500,000 steps",

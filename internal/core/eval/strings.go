@@ -77,7 +77,11 @@ func (t *Tx) judged(reply value.Value, won bool) value.Value {
 // setAll carries out s. Unless that asks for the old value, the reply is won or lost.
 func (t *Tx) setAll(s syntax.Set, won, lost value.Value) value.Value {
 	if s.Get {
-		old := valueOf(t.Get(s.Pairs[0]))
+		k := t.Get(s.Pairs[0])
+		old := valueOf(k)
+		if k.Type.IsCollection() {
+			return old
+		}
 		won, lost = t.judged(old, true), t.judged(old, false)
 	}
 	for i := 0; i < len(s.Pairs) && s.Condition != 0; i += 2 {
@@ -95,7 +99,9 @@ func (t *Tx) setAll(s syntax.Set, won, lost value.Value) value.Value {
 		if s.Expiry == syntax.KeepTTL {
 			k.Deadline = old.Deadline
 		}
-		if old.Type != effect.String {
+		if old.Type.IsCollection() {
+			t.Delete(s.Pairs[i])
+		} else if old.Type != effect.String {
 			return value.Of(value.WrongType)
 		}
 		if !t.Put(s.Pairs[i], k) {

@@ -22,7 +22,10 @@ type Tx struct {
 
 	words    [][]byte // of the calls under way
 	copies   []byte   // of keys and values in effects
-	holdName []byte
+	holdName []byte   // or a row's key
+	encoded  []byte   // a head, or a row's value
+	opened   []*Collection
+	draws    uint64 // of random numbers
 	fetched  command.Items
 	scripts  lua.Budget
 
@@ -33,7 +36,7 @@ func (t *Tx) begin(view kv.View, asOf int64) {
 	t.reset(view)
 	t.scripts.Reset()
 	t.rules = view.Rules()
-	t.asOf, t.copies = max(asOf, t.rules.Stopwatch), reuse(t.copies)
+	t.asOf, t.copies, t.draws = max(asOf, t.rules.Stopwatch), reuse(t.copies), 0
 }
 
 // Get returns a key, which may be absent. Its value must not be modified, and is good until the function returns.
@@ -85,6 +88,9 @@ func (t *Tx) change(e effect.Effect) (present bool) {
 	}
 	if k.Type == effect.Pool && e.Kind == effect.Delete {
 		t.dropHolds(k)
+	}
+	if k.Type.IsCollection() {
+		t.noteEnding(k, &e)
 	}
 	return k.Present()
 }

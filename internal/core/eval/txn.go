@@ -30,6 +30,10 @@ func (t *Tx) txn(w command.Write) value.Value {
 		}
 		// An earlier step may have made the key a pool, or have deleted the pool that it was.
 		if (mistyped || len(t.heldChanges) > 0) && needsString(step.Op) && t.get(step.Key).Type != effect.String {
+			if t.setOverCollection(step) {
+				sum, isSum = sum+1, false
+				continue
+			}
 			t.undo(before)
 			return value.Of(value.WrongType)
 		}
@@ -134,7 +138,7 @@ func (t *Tx) perform(step command.Step) (int64, value.Kind) {
 	case step.Op == command.Claim || step.Op == command.Unreserve:
 		return t.endHold(step)
 	case step.Op == command.Set:
-		t.set(step)
+		t.add(t.effectOfSet(step))
 		return 1, 0
 	case step.Op == command.Add:
 		return t.increment(step)
@@ -153,14 +157,25 @@ func (t *Tx) perform(step command.Step) (int64, value.Kind) {
 	return 0, 0
 }
 
-func (t *Tx) set(step command.Step) {
+// setOverCollection performs step if it is a Set, and its key a collection. As in Redis, that is replaced. A pool is not.
+func (t *Tx) setOverCollection(step command.Step) bool {
+	if step.Op != command.Set || !t.get(step.Key).Type.IsCollection() {
+		return false
+	}
+	put := t.effectOfSet(step)
+	t.Delete(step.Key)
+	t.add(put)
+	return true
+}
+
+func (t *Tx) effectOfSet(step command.Step) effect.Effect {
 	e := effect.Effect{Kind: effect.Put, Key: step.Key, Value: step.Value}
 	if step.N > 0 {
 		e.Deadline = t.rules.Stopwatch + step.N
 	} else if step.N == command.KeepTTL {
 		e.Deadline = t.get(step.Key).Deadline
 	}
-	t.add(e)
+	return e
 }
 
 const maxDigits = len("-9223372036854775808")

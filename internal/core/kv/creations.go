@@ -12,7 +12,7 @@ const creationBuckets = 4096
 // creations tells whether an absent key may have been present since some version. Keys
 // share buckets by their hashes, so it can say yes needlessly, but never no wrongly.
 //
-//  1. No key of bucket b has been created with a version above both since and latest[b].
+//  1. No key of bucket b, other than a row, has been created with a version above both since and latest[b].
 type creations struct {
 	kept   bool     // from the first entry that has a level, so that all replicas begin at one place
 	since  uint64   // the group's version then, or at the last Reopen

@@ -26,7 +26,7 @@ func entryOf(rec record, salt uint64) holdEntry {
 // Held implements [View].
 func (s *State) Held(pool uint64) int64 { return s.keys.holds.after(pool, s.stopwatch) }
 
-// sweepSteps is how many holds of deleted pools an entry removes. It belongs to the log's format.
+// sweepSteps is how many holds of deleted pools an entry removes, and how many rows of ended collections. It belongs to the log's format.
 const sweepSteps = 512
 
 // sweep removes some holds of deleted pools, which no command can reach. Every replica removes the

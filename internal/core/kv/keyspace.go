@@ -9,7 +9,7 @@ import (
 
 // A keyspace holds the keys, expired ones too until they are reclaimed.
 //
-//  1. Every record is in the index once, and has a timer if it has a deadline. A hidden one is among the holds.
+//  1. Every record is in the index once, and has a timer if it has a deadline. A row is in order, and any other hidden one among the holds.
 //  2. Every write gives its record a version above all before it.
 //  3. Open snapshots hear of a record before it changes, moves or goes, and saved before it changes or goes.
 type keyspace struct {
@@ -23,6 +23,7 @@ type keyspace struct {
 	records   slabs
 	timers    timers
 	holds     sumTree
+	order     orderTree
 	absent    absentKeys
 	creations creations
 	snapshots []*Snapshot
@@ -36,6 +37,7 @@ func (k *keyspace) init(mem Memory) {
 	k.index.mem, k.tags.mem, k.records.mem = mem, mem, mem
 	k.timers = timers{heap: newArray(mem, timerSize, timerPage), records: &k.records}
 	k.holds = newSumTree(mem)
+	k.order = orderTree{mem: mem, nameOf: k.nameOfRow}
 }
 
 // A place is where a key is stored, or would be. It is good until the next change.
@@ -90,7 +92,7 @@ type edit struct {
 func (k *keyspace) write(p *place, key []byte, e *edit) {
 	k.version++
 	k.absent.written(key)
-	if p.live == nil {
+	if p.live == nil && e.of != effect.Row {
 		k.creations.note(p.hash, k.version)
 	}
 	k.store(p, key, e, k.version)
@@ -98,8 +100,9 @@ func (k *keyspace) write(p *place, key []byte, e *edit) {
 
 func (k *keyspace) store(p *place, key []byte, e *edit, version uint64) {
 	size := recordHeader + len(key) + e.keep + len(e.tail)
+	keepsRank := e.of == effect.Row && p.live != nil && classOf(size) == p.ref.class() && !effect.Moves(key, p.live.value(), e.tail)
 	if p.ref != 0 {
-		k.retire(p)
+		k.retire(p, keepsRank)
 	}
 	r := p.ref
 	if class := classOf(size); class != r.class() {
@@ -116,7 +119,11 @@ func (k *keyspace) store(p *place, key []byte, e *edit, version uint64) {
 	if e.deadline != 0 {
 		k.timers.add(timer{e.deadline, r})
 	}
-	if e.of.Hidden() {
+	switch {
+	case !e.of.Hidden(), keepsRank:
+	case e.of == effect.Row:
+		k.order.edit(rec.position(), r, insertRow)
+	default:
 		k.holds.insert(entryOf(rec, k.salt))
 	}
 	k.count++
@@ -134,7 +141,7 @@ func (k *keyspace) store(p *place, key []byte, e *edit, version uint64) {
 
 func (k *keyspace) remove(p place) {
 	moving := k.expectMove(p.ref)
-	k.retire(&p)
+	k.retire(&p, false)
 	k.index.remove(p.hash, p.ref)
 	k.tags.update(k.records.at(p.ref).key(), p.hash, -1)
 	k.vacate(p.ref, moving)
@@ -150,7 +157,7 @@ func (k *keyspace) reclaim(now int64) bool {
 }
 
 // retire takes the record at p off the books, ready to be overwritten.
-func (k *keyspace) retire(p *place) {
+func (k *keyspace) retire(p *place, keepsRank bool) {
 	rec := k.records.at(p.ref)
 	for _, snap := range k.snapshots {
 		snap.leaving(rec, p.ref, 0)
@@ -159,7 +166,14 @@ func (k *keyspace) retire(p *place) {
 	if rec.deadline() != 0 {
 		k.timers.remove(rec.timer())
 	}
-	if rec.keyType().Hidden() {
+	switch t := rec.keyType(); {
+	case !t.Hidden(), keepsRank:
+	case t == effect.Row:
+		k.order.edit(rec.position(), p.ref, removeRow)
+		if k.order.len() == 0 {
+			k.order.free()
+		}
+	default:
 		k.holds.remove(entryOf(rec, k.salt))
 	}
 	k.count--
@@ -183,6 +197,9 @@ func (k *keyspace) vacate(r ref, moving hash) {
 			snap.leaving(rec, last, r)
 		}
 		k.index.replace(moving, last, r)
+		if rec.keyType() == effect.Row {
+			k.order.edit(rec.position(), r, renameRow)
+		}
 		if rec.deadline() != 0 {
 			k.timers.set(rec.timer(), timer{rec.deadline(), r})
 		}
@@ -199,5 +216,6 @@ func (k *keyspace) free() {
 	k.records.free()
 	k.timers.heap.free()
 	k.holds.free()
+	k.order.free()
 	k.saved.drop()
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/tallyhoe/verdict/internal/model/effect"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/sys/prefetch"
 )
@@ -54,8 +55,10 @@ func (l *layer) changesBucket(s *State, bucket int, applied uint64) bool {
 		l.byBucket = map[int][]int{}
 	}
 	for ; l.sorted < len(l.keys); l.sorted++ {
-		b, _ := s.LastCreation(l.keys[l.sorted].name)
-		l.byBucket[b] = append(l.byBucket[b], l.sorted)
+		if name := l.keys[l.sorted].name; !effect.IsRow(name) {
+			b, _ := s.LastCreation(name)
+			l.byBucket[b] = append(l.byBucket[b], l.sorted)
+		}
 	}
 	return slices.ContainsFunc(l.byBucket[bucket], func(i int) bool { return l.keys[i].index > applied })
 }

@@ -28,6 +28,7 @@ type Overlay struct {
 
 	young, old layer
 	holds      pendingHolds
+	rows       RowChanges
 	refusals   pendingRefusals
 }
 
@@ -46,6 +47,7 @@ func (o *Overlay) Reset(s *State) {
 	o.young.empty()
 	o.old.empty()
 	o.holds.reset()
+	o.rows = RowChanges{}
 	o.state, o.clocks, o.version, o.applied = s, s.clocks, s.keys.version, 0
 	o.lost = s.sealed || s.keys.salt == 0 || !s.keys.creations.kept
 	o.unsure, o.refusals = o.lost, pendingRefusals{}
@@ -79,6 +81,7 @@ func (o *Overlay) Begin(index uint64, at Stamp) {
 func (o *Overlay) Applied(index uint64) {
 	o.applied = index
 	o.holds.applied(index)
+	o.rows.Absorbed(index)
 	for range 2 {
 		if o.old.last > o.applied {
 			return
@@ -128,7 +131,9 @@ func (o *Overlay) Do(e *effect.Effect) {
 		o.young.watched += absentOverhead + len(e.Key)
 		return
 	case effect.Put, effect.Delete:
-		if effect.Reserved(e.Key) {
+		if effect.IsRow(e.Key) {
+			o.rows.Note(o.index, e, o.Get(e.Key))
+		} else if effect.Reserved(e.Key) {
 			o.noteHold(e)
 		}
 	case effect.Append, effect.SetDeadline, effect.Patch:

@@ -39,14 +39,18 @@ func (s *State) Inherit(old Issued) {
 	s.Reopen(old.Time, 0)
 }
 
-// Distribute copies each key to the State that to returns for its slot, which must have inherited from s.
-// Keys keep their versions and the time that they have left, and holds go with their pools. It fails if to returns nil.
+// Distribute copies each key to the State that to returns for its slot, which must have inherited from s. Keys keep
+// their versions and the time that they have left. Holds go with their pools, and rows with their heads. It fails if to returns nil.
 func (s *State) Distribute(to func(slot int) *State) (ok bool) {
-	type movedPool struct {
+	type owner struct {
 		to *State
-		id uint64
+		id uint64 // a new one, since a pool or a collection from another group may have the old
 	}
-	pools := map[uint64]movedPool{}
+	owners := map[uint64]owner{}
+	move := func(id uint64, dst *State) uint64 {
+		owners[id] = owner{dst, dst.takeVersion()}
+		return owners[id].id
+	}
 	for rec := range s.liveRecords {
 		if rec.keyType().Hidden() {
 			continue
@@ -55,24 +59,40 @@ func (s *State) Distribute(to func(slot int) *State) (ok bool) {
 		if dst == nil {
 			return false
 		}
-		if k.Type == effect.Pool { // a pool from another group may have the same ID
+		if k.Type == effect.Pool {
 			pool := effect.PoolOf(k.Value)
-			moved := movedPool{dst, dst.takeVersion()}
-			pools[pool.ID] = moved
-			pool.ID = moved.id
+			pool.ID = move(pool.ID, dst)
 			k.Value = pool.Append(nil)
+		}
+		if head := effect.HeadOf(k.Value); k.Type.IsCollection() && head.ID != 0 {
+			head.ID = move(head.ID, dst)
+			k.Value = head.Append(nil)
+			dst.adoptEnding(head.ID, k.Deadline, s.stopwatch)
 		}
 		dst.adopt(rec.key(), k, s.stopwatch)
 	}
 	for rec := range s.liveRecords {
-		if rec.keyType() != effect.Hold {
-			continue
-		}
-		if pool, ok := pools[effect.PoolOfHold(rec.key())]; ok {
-			pool.to.adopt(effect.AppendHoldKey(nil, pool.id, effect.TokenOfHold(rec.key())), rec.state(), s.stopwatch)
+		switch key := rec.key(); rec.keyType() {
+		case effect.Hold:
+			if pool, ok := owners[effect.PoolOfHold(key)]; ok {
+				pool.to.adopt(effect.AppendHoldKey(nil, pool.id, effect.TokenOfHold(key)), rec.state(), s.stopwatch)
+			}
+		case effect.Row:
+			part := effect.PartOfRow(key)
+			if head, ok := owners[part.ID()]; ok {
+				head.to.adopt(part.In(head.id).AppendKey(nil, effect.MemberOfRow(key, rec.value()).Name), rec.state(), s.stopwatch)
+			}
 		}
 	}
 	return true
+}
+
+// adoptEnding stores the ending of a collection, if that has a deadline by the given reading.
+func (s *State) adoptEnding(id uint64, deadline, reading int64) {
+	if deadline != 0 {
+		m := effect.Ending(id, deadline+s.stopwatch-reading)
+		s.adopt(effect.Endings.AppendKey(nil, m.Name), Key{Type: effect.Row, Value: effect.Endings.AppendValue(nil, m), Version: s.takeVersion()}, reading)
+	}
 }
 
 func (s *State) liveRecords(yield func(record) bool) {

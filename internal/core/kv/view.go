@@ -11,6 +11,8 @@ import (
 
 // A View is all that a command may know of its group. It cannot change anything.
 type View interface {
+	Order
+
 	// Get returns key's present state. Its Value is good until the next change, and must not be modified.
 	Get(key []byte) Key
 

@@ -36,6 +36,9 @@ func (s *State) Do(e *effect.Effect) {
 	// Freeing a key for each that may be made keeps memory flat even if the
 	// owner is too busy to call Tidy.
 	s.keys.reclaim(s.stopwatch)
+	if e.Type == effect.Row {
+		s.keys.sweepRows(s.stopwatch, sweptPerPut)
+	}
 
 	p := place{hash: hashOf(e.Key, s.keys.salt)}
 	p.ref, p.live = s.keys.locate(e.Key, p.hash, s.stopwatch)

@@ -249,7 +249,11 @@ func (m *Machine) perform(id outcome.ID, w command.Write, at outcome.Position) (
 			transcript = transcript.WithOutcome(o)
 		} else {
 			// Times to live count from the entry's stamp, so the size is the same on every replica.
+			m.eval.SetID(command.PartID(id, i))
 			items = m.eval.ReadInEntry(m.KV, items[:0], p.Query, min(p.Query.Limit(), m.KV.RoomForItems()))
+			if p.Query.Kind() == command.Evaluated { // even if it has not fitted
+				m.KV.TakeRoomForItems(m.eval.ReadEffort())
+			}
 			if len(items) == 0 {
 				break
 			}

@@ -24,6 +24,8 @@ const (
 	LogLevel      Level = 8 // batches of the log
 	SnapshotLevel Level = 8 // snapshot files
 	StateLevel    Level = 8 // a group's state in snapshots and backups, if its last entry is [Level.Old]
+
+	CollectionLevel Level = 11 // the types of collection, their commands, and the kinds of reply that those give
 )
 
 // Old reports whether an entry of level l follows the old rules. No node writes such an entry, and

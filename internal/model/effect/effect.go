@@ -53,17 +53,39 @@ const (
 	Pool
 	Hold        // of a pool; see pool.go
 	DeletedPool // a note that a pool's holds are to be freed
+
+	// From level 11; see collection.go.
+	Row // a member of a collection
+	Hash
+	Set
+	SortedSet
+	ListType
+	Stream
 )
 
+var typeNames = [...]string{
+	String: "string", Pool: "pool", Hold: "hold", DeletedPool: "deleted pool",
+	Row: "row", Hash: "hash", Set: "set", SortedSet: "zset", ListType: "list", Stream: "stream",
+}
+
 func (t Type) String() string {
-	return [...]string{String: "string", Pool: "pool", Hold: "hold", DeletedPool: "deleted pool"}[t]
+	if !t.Known() { // at a proxy of an earlier release than its nodes
+		return "unknown"
+	}
+	return typeNames[t]
 }
 
 // Known reports whether t is one of this release's types.
-func (t Type) Known() bool { return t <= DeletedPool }
+func (t Type) Known() bool { return int(t) < len(typeNames) }
+
+// IsCollection reports whether a key of type t is the head of a collection.
+func (t Type) IsCollection() bool { return t >= Hash }
+
+// Ranked reports whether commands choose the order of the members of a collection of type t.
+func (t Type) Ranked() bool { return t >= SortedSet }
 
 // Hidden reports whether keys of type t are [Reserved], and so are no keys to a client.
-func (t Type) Hidden() bool { return t == Hold || t == DeletedPool }
+func (t Type) Hidden() bool { return Hold <= t && t <= Row }
 
 // A List is the effects of one write, in the order in which they are applied.
 type List []Effect

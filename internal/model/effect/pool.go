@@ -16,7 +16,7 @@ import (
 // reserved begins the keys that no client can name. It is not valid UTF-8.
 const reserved = "\xff\x00\xfehold\x00"
 
-// Reserved reports whether key is one that only pools may use.
+// Reserved reports whether key is one that only pools and collections may use.
 func Reserved(key []byte) bool { return bytes.HasPrefix(key, []byte(reserved)) }
 
 // A PoolValue is the value of a Pool. What its holds add up to is not stored.
