@@ -36,10 +36,15 @@ func needProgram(t testing.TB, program, debianPackage string) {
 func startRedis(t testing.TB, flags ...string) (addr string) {
 	t.Helper()
 	needProgram(t, "redis-server", "redis-server")
+	return startLikeRedis(t, "redis-server", flags...)
+}
+
+func startLikeRedis(t testing.TB, program string, flags ...string) (addr string) {
+	t.Helper()
 	addrs, claim, err := local.ClaimPorts()
 	must(t, err)
 	host, port, _ := net.SplitHostPort(addrs[0])
-	server := exec.CommandContext(t.Context(), "redis-server", "--bind", host, "--port", port, "--save", "", "--dir", t.TempDir())
+	server := exec.CommandContext(t.Context(), program, "--bind", host, "--port", port, "--save", "", "--dir", t.TempDir())
 	_, bus, _ := net.SplitHostPort(addrs[1])
 	server.Args = append(append(server.Args, "--cluster-port", bus), flags...)
 	must(t, server.Start())
@@ -47,7 +52,7 @@ func startRedis(t testing.TB, flags ...string) (addr string) {
 		server.Wait()
 		claim.Close()
 	})
-	eventually(t, "redis-server listens", func() bool {
+	eventually(t, program+" listens", func() bool {
 		c, err := net.Dial("tcp", addrs[0])
 		return err == nil && c.Close() == nil
 	})

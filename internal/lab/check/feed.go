@@ -105,7 +105,7 @@ func (r *feedReader) takePage(page *history.Op) {
 		switch {
 		case !r.followsLatest(c):
 			r.fail(page, "a change is repeated, or its version does not follow its key's last", it)
-		case !written && !r.w.isPool(c.key):
+		case !written && !r.w.isPool(c.key) && !r.w.isCollection(c.key):
 			r.fail(page, "a change is of a key that nobody wrote", it)
 		case written && r.w.knows(key):
 			r.w.saw(Feed, 1)

@@ -161,7 +161,8 @@ type action struct {
 	parts   []action
 	mayLose bool // the results of the parts are not known
 
-	pools []poolStep // which the cells have no part in
+	pools []poolStep       // which the cells have no part in
+	calls []collectionCall // likewise
 }
 
 // A model applies actions to cells, within its tolerances for expiry.

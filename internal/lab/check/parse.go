@@ -70,6 +70,8 @@ func (p *parser) command(verb string) {
 		p.guarded([]test{{key: key, kind: isValue, value: p.word()}}, update{key: key, kind: remove})
 	case "TXN":
 		p.txn()
+	case history.CollectionWrite, history.CollectionRead:
+		p.collections()
 	case "MULTI", "EVAL":
 		p.multi()
 	case "DEL":

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-
-	"github.com/tallyhoe/verdict/internal/lab/history"
 )
 
 // A poolState is what can be known of a pool from outside. As with a cell, a hold
@@ -49,12 +47,9 @@ func (p *poolState) describe(at span, cut int) string {
 // A RESERVE may win only if there was room beside every hold that cannot have expired, or that was
 // claimed later. It may lose only if there was none beside the holds that can still have been there.
 type poolJudge struct {
-	*slot
-	name   string
-	state  poolState
-	writes []*event
-	open   *event   // a write that may have taken effect, and is left out
-	reads  []*event // by call; those that have no cut yet
+	replayJudge
+	name  string
+	state poolState
 }
 
 // judgePools judges the events that have steps on pools.
@@ -65,16 +60,11 @@ func (s *slot) judgePools() {
 		for i, step := range e.pools {
 			j := judges[step.pool]
 			if j == nil {
-				j = &poolJudge{slot: s, name: step.pool, state: poolState{holds: map[string]poolHold{}}}
+				j = &poolJudge{replayJudge: replayJudge{slot: s, check: Pools}, name: step.pool, state: poolState{holds: map[string]poolHold{}}}
 				judges[step.pool] = j
 			}
-			switch {
-			case e.read:
-				j.reads = append(j.reads, e)
-			case e.answer == nil:
-				j.open = e
-			case i == slices.IndexFunc(e.pools, j.concerns):
-				j.writes = append(j.writes, e)
+			if i == slices.IndexFunc(e.pools, j.concerns) {
+				j.add(e)
 			}
 		}
 	}
@@ -87,15 +77,13 @@ func (j *poolJudge) concerns(s poolStep) bool { return s.pool == j.name }
 
 func (j *poolJudge) run() {
 	_, alsoString := j.numbers[j.name]
-	unplaced := slices.ContainsFunc(j.writes, func(e *event) bool { return e.position() == history.Position{} })
-	if alsoString && j.touched(j.numbers[j.name]) || unplaced {
+	if alsoString && j.touched(j.numbers[j.name]) || !j.sortWrites() {
 		j.undecided("the pool %s has a committed write without a position, or other commands than those of pools", j.name)
 		return
 	}
 	j.saw(Pools, len(j.writes)+len(j.reads))
-	slices.SortStableFunc(j.writes, func(a, b *event) int { return comparePositions(a.position(), b.position()) })
-	bounds, lives := (&witness{writes: j.writes}).bounds(), j.lives()
-	for cut := 0; j.placeReads(cut, bounds) && cut < len(j.writes); cut++ {
+	lives := j.lives()
+	for cut := 0; j.explainReads(cut) && cut < len(j.writes); cut++ {
 		e := j.writes[cut]
 		maps.DeleteFunc(j.state.holds, func(_ string, h poolHold) bool { return e.call > h.latest })
 		for i, step := range e.pools {
@@ -105,20 +93,6 @@ func (j *poolJudge) run() {
 				return
 			}
 		}
-	}
-}
-
-func (j *poolJudge) undecided(format string, args ...any) {
-	j.report.Results[Pools].Undecided++
-	j.report.Results[Pools].cite(format, args...)
-}
-
-// unexplained reports a violation, unless a write that was left out may be the explanation.
-func (j *poolJudge) unexplained(format string, args ...any) {
-	if j.open == nil {
-		j.fail(Pools, format, args...)
-	} else {
-		j.undecided("%s\nbut this write is open: %v", fmt.Sprintf(format, args...), j.open)
 	}
 }
 
@@ -195,25 +169,13 @@ func (j *poolJudge) reserve(s poolStep, at span, cut, aliveTo int) bool {
 	return true
 }
 
-// placeReads gives cut to each read that it explains, unless the read follows one that it does not. It reports false after a violation.
-func (j *poolJudge) placeReads(cut int, bounds func(span) window) bool {
-	var waiting []*event
-	firstReturn := int64(never) // of those that wait
-	for ; len(j.reads) > 0 && bounds(j.reads[0].span).lo <= cut; j.reads = j.reads[1:] {
-		e := j.reads[0]
-		switch {
-		case e.call <= firstReturn && j.state.shows(e.pools[0].result, e.span, cut):
-		case bounds(e.span).hi <= cut:
-			j.unexplained("no cut explains a read; at the last that it can have, %s is %s:\n%v", j.name, j.state.describe(e.span, cut), e)
-			return false
-		default:
-			waiting, firstReturn = append(waiting, e), min(firstReturn, e.ret)
-		}
+// explainReads places the reads that can have cut. It reports false after a violation.
+func (j *poolJudge) explainReads(cut int) bool {
+	e := j.placeReads(cut, func(e *event) bool { return j.state.shows(e.pools[0].result, e.span, cut) })
+	if e != nil {
+		j.unexplained("no cut explains a read; at the last that it can have, %s is %s:\n%v", j.name, j.state.describe(e.span, cut), e)
 	}
-	if len(waiting) > 0 {
-		j.reads = append(waiting, j.reads...)
-	}
-	return true
+	return e == nil
 }
 
 // shows reports whether POOL can have had the given result.

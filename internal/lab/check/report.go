@@ -35,6 +35,7 @@ const (
 	Pools
 	Scripts
 	Feed
+	Collections
 	numChecks
 )
 
@@ -62,12 +63,13 @@ var checks = [numChecks]struct{ name, cases string }{
 	Pools:           {"pools", "operations on pools"},
 	Scripts:         {"scripts", "scripts"},
 	Feed:            {"feed", "changes compared with their writes"},
+	Collections:     {"collections", "operations on collections"},
 }
 
-// All returns every check but the given ones.
+// All returns every check but the given ones, and but Collections, for which the load of chaos has no cases.
 func All(except ...Check) (all []Check) {
 	for c := range numChecks {
-		if !slices.Contains(except, c) {
+		if c != Collections && !slices.Contains(except, c) {
 			all = append(all, c)
 		}
 	}

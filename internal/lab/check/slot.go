@@ -40,9 +40,11 @@ func (e *event) String() string {
 type slot struct {
 	*judge
 	model
-	numbers    map[string]int
-	keys       []string
-	events     []*event      // by call
+	numbers          map[string]int
+	keys             []string
+	events           []*event // by call
+	collectionEvents []*event
+
 	poolEvents []*event      // those with steps on pools; they are among the events too if they have keys
 	pages      []*history.Op // of the feed, by call
 	group      int64         // -1 until a position has shown it
@@ -71,6 +73,7 @@ func (s *slot) judgeOps(ops []*history.Op) {
 	s.witness(clusters)
 	s.secondOpinion(clusters)
 	s.judgePools()
+	s.judgeCollections()
 }
 
 // gather makes the events, and returns the writes that were called not applied.
@@ -133,6 +136,9 @@ func (s *slot) add(e *event) {
 	}
 	if len(e.keys) > 0 {
 		s.events = append(s.events, e)
+	}
+	if len(e.calls) > 0 {
+		s.collectionEvents = append(s.collectionEvents, e)
 	}
 	if len(e.pools) > 0 {
 		s.poolEvents = append(s.poolEvents, e)
@@ -235,7 +241,7 @@ func (s *slot) clusters() (all []*cluster) {
 // slotOf is the hash slot of op's first key.
 func slotOf(op *history.Op) uint16 {
 	args := op.Args
-	if len(args) > 1 && history.HasParts(args[0]) {
+	if len(args) > 1 && (history.HasParts(args[0]) || history.OnCollections(args[0])) {
 		args = args[1:]
 	}
 	switch {

@@ -51,7 +51,7 @@ func (op *Op) IsRead() bool {
 		return false
 	}
 	switch op.Args[0] {
-	case "GET", "MGET", "EXISTS", "TTL", "PTTL", "STRLEN", "GETV", "POOL", "CHANGES":
+	case "GET", "MGET", "EXISTS", "TTL", "PTTL", "STRLEN", "GETV", "POOL", "CHANGES", CollectionRead:
 		return true
 	}
 	return false

@@ -20,6 +20,7 @@ type job struct {
 	args  []string
 	key   string // any of its keys; empty for a membership change
 	room  int32  // for the body of its reply
+	whole bool   // the history has its reply as one item: see [history.Collections]
 }
 
 const seats = 4 // of each group; so few that every write meets others

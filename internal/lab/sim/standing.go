@@ -36,25 +36,15 @@ func commandNamed(name string) *syntax.Command {
 // spelt returns the job of a command that is given in words. It sends one write in three as a script.
 func (s *sim) spelt(g cluster.GroupID, format string, args ...any) *job {
 	j := &job{group: g, key: key(g, "pool"), args: strings.Fields(fmt.Sprintf(format, args...))}
-	var words [][]byte
-	for _, word := range j.args {
-		words = append(words, []byte(word))
-	}
-	c := commandNamed(j.args[0])
-	var err error
-	if c.Reads {
-		j.query, err = c.Query(nil, words)
-	} else {
+	words := j.args
+	if !commandNamed(words[0]).Reads {
 		j.id = s.newID(0)
 		if j.id[len(j.id)-2]%3 == 0 { // a script that makes the one call must do just what the command does
-			c, j.room = commandNamed("EVAL"), replyRoom
-			words = append([][]byte{[]byte(c.Name), compiled("return redis.call(unpack(ARGV))"), []byte("1"), []byte(j.key)}, words...)
+			words, j.room = append([]string{"EVAL", string(compiled("return redis.call(unpack(ARGV))")), "1", j.key}, words...), replyRoom
 		}
-		j.write, err = c.Write(nil, words)
 	}
-	if err != nil {
-		panic(err)
-	}
+	q := encode(words)
+	j.write, j.query = q.Write, q.Query
 	return j
 }
 

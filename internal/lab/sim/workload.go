@@ -38,6 +38,9 @@ func (s *sim) crowd(size int) {
 		if s.pools && s.chance(0.5) {
 			kinds = poolBuyers
 		}
+		if s.collections && s.chance(0.5) {
+			kinds = []buyer{(*sim).collect}
+		}
 		pick(s.rand, kinds...)(s, pick(s.rand, s.groups...).id)
 	}
 }

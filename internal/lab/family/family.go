@@ -1,0 +1,141 @@
+// Package family is what the tests know of each type of collection: how to draw its commands, and a model of
+// plain maps that says what they must reply. It shares no code with package eval.
+//
+// The comparison with Valkey, the simulator's load, the checker and the test of the leader's forecast all go by [All].
+// A new type needs only a [Family] there.
+package family
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+)
+
+// A Family is the commands of one type.
+type Family struct {
+	Type string // as TYPE gives it
+
+	// Forms are commands that the model knows, and OddForms further ones, such as mistakes, that only Valkey judges. A word
+	// in lower case is "key", "other" (key), "lifetime", or else one of Words, which stands for a drawn word. A form may be repeated to make it likelier.
+	Forms, OddForms []string
+	Words           map[string]func(*rand.Rand) []string
+
+	Dump     string // the form that reads all of a key
+	Commands map[string]Command
+}
+
+// A Command is the model of one command.
+type Command struct {
+	Reads bool
+	Run   func(m *Model, args []string) Want
+
+	// Loosen drops from a reply what two correct servers may differ in. It may be nil.
+	Loosen func(r *Reply, args []string)
+}
+
+// All has every family.
+var All = []*Family{keys, hashes}
+
+// Lookup returns the command with that name, in upper case. Its Run is nil if there is none.
+func Lookup(name string) Command {
+	for _, f := range All {
+		if c, ok := f.Commands[name]; ok {
+			return c
+		}
+	}
+	return Command{}
+}
+
+// A Generator draws commands on a few keys, which must share a slot.
+type Generator struct {
+	*rand.Rand
+	Keys []string
+	Odd  bool // it also draws OddForms
+
+	// Lifetimes are those that PEXPIRE may give, in milliseconds.
+	Lifetimes []int64
+}
+
+// Command draws one. Each key mostly gets the commands of one type, so that collections can grow.
+func (g Generator) Command() []string {
+	key := g.IntN(len(g.Keys))
+	f := All[1+key%(len(All)-1)]
+	if g.IntN(12) == 0 {
+		f = oneOf(g.Rand, All...)
+	}
+	form := oneOf(g.Rand, f.Forms...)
+	if g.Odd && g.IntN(8) == 0 {
+		form = oneOf(g.Rand, f.OddForms...)
+	}
+	return g.Expand(f, form, g.Keys[key])
+}
+
+// Expand fills in a form of f, whose first key is given.
+func (g Generator) Expand(f *Family, form, key string) (args []string) {
+	for word := range strings.FieldsSeq(form) {
+		switch draw := f.Words[word]; {
+		case word == "key":
+			args, key = append(args, key), oneOf(g.Rand, g.Keys...)
+		case word == "other": // than the key before it
+			others := slices.DeleteFunc(slices.Clone(g.Keys), func(k string) bool { return k == args[len(args)-1] })
+			args = append(args, oneOf(g.Rand, others...))
+		case word == "lifetime":
+			args = append(args, fmt.Sprint(oneOf(g.Rand, g.Lifetimes...)))
+		case draw != nil:
+			args = append(args, draw(g.Rand)...)
+		default:
+			args = append(args, word)
+		}
+	}
+	return args
+}
+
+// Script runs the commands that [ScriptArgs] gives it, and returns an array of their replies, with any errors.
+const Script = `local replies, at = {}, 1
+while at <= #ARGV do
+	local last = at + tonumber(ARGV[at])
+	replies[#replies + 1] = redis.pcall(unpack(ARGV, at + 1, last))
+	at = last + 1
+end
+return replies`
+
+// ScriptArgs returns the EVAL that runs the commands, whose keys are in the slot of key.
+func ScriptArgs(key string, commands [][]string) []string {
+	args := []string{"EVAL", Script, "1", key}
+	for _, command := range commands {
+		args = append(append(args, fmt.Sprint(len(command))), command...)
+	}
+	return args
+}
+
+func oneOf[T any](dice *rand.Rand, from ...T) T { return from[dice.IntN(len(from))] }
+
+// among returns a word of a form that stands for one of the choices.
+func among(choices ...string) func(*rand.Rand) []string {
+	return func(dice *rand.Rand) []string { return []string{oneOf(dice, choices...)} }
+}
+
+// several returns one that stands for the given words, mostly a few times over, and now and then a hundred.
+func several(words ...func(*rand.Rand) []string) func(*rand.Rand) []string {
+	return func(dice *rand.Rand) (args []string) {
+		for range oneOf(dice, 1, 2, 2, 3, 3, 5, 8, 100) {
+			for _, draw := range words {
+				args = append(args, draw(dice)...)
+			}
+		}
+		return args
+	}
+}
+
+// memberName draws from a few hot names and 300 in all. Some are too long for a key, and differ only at their ends.
+func memberName(dice *rand.Rand) []string {
+	switch n := dice.IntN(oneOf(dice, 6, 300)); {
+	case n == 5:
+		return []string{""}
+	case n%100 == 7:
+		return []string{fmt.Sprint(strings.Repeat("n", 1100), n)}
+	default:
+		return []string{fmt.Sprint("m", n)}
+	}
+}

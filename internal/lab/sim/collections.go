@@ -1,0 +1,93 @@
+package sim
+
+import (
+	"math/rand/v2"
+
+	"github.com/tallyhoe/verdict/internal/lab/family"
+	"github.com/tallyhoe/verdict/internal/lab/history"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/command"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
+	"github.com/tallyhoe/verdict/internal/model/syntax"
+	"github.com/tallyhoe/verdict/internal/model/value"
+)
+
+// This file has the buyers who use collections, with the commands of package family.
+
+func drawCollectionShape(dice *rand.Rand) shape {
+	sh := drawShape(dice)
+	sh.collections, sh.level, sh.buyerGap = true, cluster.CollectionLevel, 2*sh.buyerGap
+	return sh
+}
+
+// collect sends a few commands on the group's collections: alone, in transactions and in scripts.
+func (s *sim) collect(g cluster.GroupID) {
+	draw := family.Generator{Rand: s.rand, Lifetimes: []int64{(timeout / 4).Milliseconds(), (4 * timeout).Milliseconds(), (30 * timeout).Milliseconds()}}
+	for i := range len(family.All) {
+		draw.Keys = append(draw.Keys, key(g, "c"+string(rune('a'+i))))
+	}
+	for range 4 {
+		commands := [][]string{draw.Command()}
+		for s.chance(0.3) {
+			commands = append(commands, draw.Command())
+		}
+		s.later(timeout, func() {
+			if j := s.collectionJob(g, commands); j.write == nil {
+				s.send(s.anyNode(), newCall(j, history.Plain, 0), nil)
+			} else {
+				s.attemptSomehow(j)
+			}
+		})
+	}
+}
+
+func (s *sim) collectionJob(g cluster.GroupID, commands [][]string) *job {
+	j := &job{group: g, id: s.newID(0), key: commands[0][1], room: replyRoom, whole: true}
+	switch {
+	case len(commands) == 1:
+		q := encode(commands[0])
+		j.write, j.query = q.Write, q.Query
+	case s.chance(0.5):
+		compiled(family.Script)
+		j.write = encode(family.ScriptArgs(j.key, commands)).Write
+	default:
+		var queue command.Queue
+		for _, words := range commands {
+			queue = queue.With(encode(words))
+		}
+		j.write = command.NewMulti(nil, nil, queue)
+	}
+	if j.write == nil {
+		j.id = outcome.ID{}
+	}
+	j.args = history.Collections(j.write == nil, commands...)
+	return j
+}
+
+// encode returns a command as a transaction holds it.
+func encode(words []string) (q command.Queued) {
+	var args [][]byte
+	for _, word := range words {
+		args = append(args, []byte(word))
+	}
+	c := syntax.Named(args[0])
+	var err error
+	if c.Reads {
+		q.Format = c.Number
+		q.Query, err = c.Query(nil, args)
+	} else {
+		q.Write, err = c.Write(nil, args)
+	}
+	if err != nil {
+		panic(err)
+	}
+	return q
+}
+
+// spellWhole is spell for a job on collections.
+func spellWhole(v value.Value) []history.Item {
+	if v.Kind == value.OutOfMemory {
+		return spell(v)
+	}
+	return []history.Item{{Type: history.BulkType, Text: family.ReplyOf(v).String()}}
+}
