@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/core/eval"
 	"github.com/tallyhoe/verdict/internal/core/kv"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/effect"
 	"github.com/tallyhoe/verdict/internal/model/syntax"
@@ -210,6 +211,7 @@ func FuzzWords(f *testing.F) {
 	f.Add("RESERVE p a 2 PX 3 LIMIT 3\nRESERVE p b 2 PX 9\nCLAIM p a\nREFUND p 1\nTXN IF n LE 0 THEN INCRBY n 1 UNRESERVE p b RESERVE p c 1 PX 5\nDEL p")
 	f.Add("SET p 1.5 NX GET PXAT 1800000000009\nINCRBYFLOAT p 1e3\nINCREX p BYFLOAT 2 UBOUND 5 SATURATE EX 1 ENX\nGETRANGE p -2 9\nSETRANGE p 3 x")
 	f.Add("MSETEX 1 p 1 EXAT 1900000000\nEXPIREAT p 1800000001 LT\nGETEX p PERSIST\nCOPY p q DB 0 REPLACE\nRENAMENX q r\nDELEX r IFNE 2\nPEXPIRETIME p")
+	f.Add("HSET p a 1 b 2\nHINCRBY p a 1\nHINCRBYFLOAT p b 1e3\nHRANDFIELD p -3 WITHVALUES\nHSCAN p 0 MATCH a* COUNT 1\nCOPY p q\nHDEL q a b\nSET p 1")
 	f.Fuzz(func(t *testing.T, text string) {
 		g := newGroup()
 		for line := range strings.Lines(text) {
@@ -221,7 +223,7 @@ func FuzzWords(f *testing.F) {
 			q, err := parse(line)
 			if err == nil && q.Write != nil {
 				_, err = syntax.SlotOfWrite(q.Write)
-				if err == nil && syntax.CheckWrite(q.Write, 0, 1, 0) != nil {
+				if err == nil && syntax.CheckWrite(q.Write, 0, 1, cluster.NewestLevel) != nil {
 					t.Fatalf("a node would refuse the encoding of %q", line)
 				}
 			}
