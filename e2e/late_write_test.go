@@ -32,6 +32,7 @@ var plainWrites = []string{
 	"msetnx K2 8", "unlink K", "delex K ifeq 7", "getset K 8", "getex K persist", "setrange K 0 8", "incrbyfloat K 2", "increx K",
 	"expireat K 1", "pexpireat K 1", "rename K K2", "renamenx K K2", "copy K K2",
 	"reserve K2 ann 1 px 9000000 limit 5", "poollimit K2 5", "claim K2 ann", "unreserve K2 ann", "refund K2 1",
+	"hset K2 a 1", "hmset K2 a 1", "hsetnx K2 a 1", "hincrby K2 a 1", "hincrbyfloat K2 a 1", "hdel K2 a; del K",
 	"eval return(redis.call('del',KEYS[1])) 1 K", "eval_ro return(redis.call('get',KEYS[1])) 1 K; del K",
 	"multi; get K; del K; exec",
 	"watch K3; multi; del K; exec",

@@ -208,5 +208,8 @@ Models wrote and checked all of it. An entry describes the code of its time, and
 - [215. `ONCE`: an ID for a library's writes](215-once.md)
 - [237. CI in lanes](237-ci-in-lanes.md)
 - [238. Tests that are not about time](238-tests-that-are-not-about-time.md)
+- [240. Collections: hidden rows, and one counted tree](240-collections.md)
+- [241. Checking collections](241-checking-collections.md)
+- [242. Reads between general writes](242-reads-between-general-writes.md)
 - [250. Orders that wait for nobody](250-orders-that-wait-for-nobody.md)
 - [251. After a cut, the lanes return together](251-lanes-return-together.md)
