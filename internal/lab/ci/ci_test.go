@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -43,6 +44,11 @@ func shell(name, script string) *job {
 }
 
 func runJobs(t *testing.T, jobs ...*job) (output string, err error) {
+	for _, program := range []string{"taskset", "chrt"} {
+		if _, err := exec.LookPath(program); err != nil {
+			t.Skipf("skipped for want of %s: apt-get install util-linux", program)
+		}
+	}
 	m, err := newMachine("")
 	if err != nil {
 		t.Fatal(err)
