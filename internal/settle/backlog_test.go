@@ -1,6 +1,7 @@
 package settle
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
@@ -28,7 +29,10 @@ func TestByDefaultAVerdictDoesNotWaitForOneConnectionsBacklog(t *testing.T) {
 			s.expect("n3 FATE TERM 3 a")
 			s.answer("n3 FATE a", termClosed)
 			s.answer("n2 FATE a", termClosed)
-			s.expect("a is not-applied term-closed")
+			if verdict := s.pending.first.FirstVerdict; verdict != s.now {
+				t.Errorf("the verdict is dated %v", verdict)
+			}
+			s.expect(fmt.Sprintf("n%d REQ a FAILFAST TERM 4", leader))
 		})
 	}
 }

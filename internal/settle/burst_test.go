@@ -3,7 +3,6 @@ package settle
 import (
 	"errors"
 	"fmt"
-	"github.com/tallyhoe/verdict/internal/model/flow"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -58,13 +57,14 @@ func (m *model) disturb() {
 		}
 		m.SetView(m.now, view)
 	case 3:
-		m.Granted(flow.Grant{Allowance: 1 + m.rand.IntN(20), Span: time.Duration(1+m.rand.IntN(100)) * time.Millisecond})
+		m.allow(1+m.rand.IntN(20), time.Duration(m.rand.IntN(100))*time.Millisecond)
 	}
 }
 
 // checkBooks holds the group's counts against its requests.
 func (m *model) checkBooks() error {
 	held, blocked, out := 0, 0, map[cluster.NodeID]int{}
+	charged, queued := map[*account]int{}, map[*account]int{}
 	for r := range m.pending.all() {
 		switch {
 		case r.held && (r.at != 0 || r.state == fenced):
@@ -79,6 +79,13 @@ func (m *model) checkBooks() error {
 			return fmt.Errorf("write %d is at n%d, which is no peer", r.Data, r.at)
 		}
 		out[r.at]++
+		charged[r.charged] += r.Cost
+		queued[r.queuedAt] += r.Cost
+	}
+	for _, a := range m.accounts {
+		if o := a.outbox; a.cost != charged[a] || o.outstanding != a.posted || o.waiting != queued[a] {
+			return fmt.Errorf("n%d is charged %d and has %d waiting, but the books say %+v, %d and %d", a.node, charged[a], queued[a], *a, o.outstanding, o.waiting)
+		}
 	}
 	for _, p := range m.route.peers {
 		if p.out != out[p.node] {

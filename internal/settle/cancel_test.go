@@ -43,10 +43,11 @@ func TestAnOpenWriteIsCancelledBeforeItsTimeRunsOut(t *testing.T) {
 	s.expect("a is not-applied cancelled", "b is committed", "c is id-reused")
 }
 
+// Only a caller who is owed the end of the retries too loses the write. The proxy's clients are.
 func TestACaughtWriteThatWaitsAtTheNewLeaderIsCancelled(t *testing.T) {
-	for _, impatient := range []bool{true, false} {
+	for _, prompt := range []bool{true, false} {
 		s := newCancellingStory(t)
-		s.cfg.Impatient = impatient
+		s.cfg.Prompt, s.cfg.Impatient = prompt, !prompt
 		s.submit('a', settled)
 		s.wait(time.Millisecond)
 		s.Leader(s.now, 2, 4, 2)
@@ -54,8 +55,8 @@ func TestACaughtWriteThatWaitsAtTheNewLeaderIsCancelled(t *testing.T) {
 		s.wait(electionTimeout)
 		s.expect("n1 REQ a FAILFAST TERM 3", "n2 FATE TERM 3 a", "n2 REQ a FAILFAST TERM 4")
 		s.wait(electionTimeout / 2)
-		if got := s.count("n2 CANCEL a") == 1; got != impatient {
-			t.Errorf("impatient: %v, and cancelled: %v", impatient, got)
+		if got := s.count("n2 CANCEL a") == 1; got != prompt {
+			t.Errorf("prompt: %v, and cancelled: %v", prompt, got)
 		}
 	}
 }

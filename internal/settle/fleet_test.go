@@ -26,12 +26,13 @@ type fleet struct {
 	governors []*flow.Governor
 	leaders   []cluster.NodeID // by group
 	term      uint64
+	confirms  int // one write in three times so many ends a hold; 0 for none
 	writeCost int // if it is not the usual one
 	gateways  []*gateway
 
 	delay time.Duration // from serving a request until its answer leaves the node, as for a disk
 	lag   time.Duration // of every answer, on its way to the client
-	way   time.Duration // likewise, but the least round trip does not show it, so no span includes it
+	way   time.Duration // likewise
 	dead  cluster.NodeID
 
 	// The clients, or the nodes, run only in the second half of each such period.
@@ -42,6 +43,7 @@ type fleet struct {
 	budget                 int   // the cost that the bottleneck may still serve
 	holds                  []int // cost, by node
 	elected                Time
+	held                   map[*Request[bool]]bool // the writes that were open then
 }
 
 // A visit is one attempt or question. One without a caller is work that is nobody's.
@@ -51,12 +53,14 @@ type visit struct {
 	cost       int
 	write, ask bool
 	sent, left Time
-	grant      flow.Grant
+	report     flow.Report
 }
 
 // A gateway is one client.
 type gateway struct {
 	callers  []*caller // by group
+	groups   []*caller // all, if callers is only those in use
+	outboxes map[cluster.NodeID]*Outbox
 	deadline time.Duration
 	rate     int // requests a millisecond, if it is not its part of the offer
 	tally
@@ -64,11 +68,13 @@ type gateway struct {
 
 type tally struct {
 	served, failed int
+	confirmsFailed int
 	slowest        time.Duration // until a request finished in any way
 	slowestWrite   time.Duration
 
 	caught, caughtServed int           // writes that were open at the failure
-	lastVerdict          time.Duration // after the election
+	lastVerdict          time.Duration // after the election, of the writes that had been sent before it
+	lastSettled          time.Duration // likewise, until every write that had been made before it had ended
 }
 
 // A caller is a gateway's logic for one group.
@@ -77,7 +83,6 @@ type caller struct {
 	f            *fleet
 	gateway      *gateway
 	group        int
-	woken        bool
 }
 
 func newFleet(nodes, groups int) *fleet {
@@ -93,30 +98,32 @@ func newFleet(nodes, groups int) *fleet {
 
 // join adds a client with the given timeout, or with the defaults if that is zero.
 func (f *fleet) join(timeout time.Duration) *gateway {
-	gw := &gateway{deadline: timeout}
-	cfg := Config{ElectionTimeout: f.timeout, MaxPending: 1 << 20, Pool: newPools()}
+	gw := &gateway{deadline: timeout, outboxes: map[cluster.NodeID]*Outbox{}}
+	cfg := Config{ElectionTimeout: f.timeout, MaxPending: 1 << 20, Wake: func(*Outbox) {}}
+	cfg.Outbox = func(node cluster.NodeID) *Outbox { return gw.outboxes[node] }
 	if timeout == 0 {
 		gw.deadline, cfg.Impatient = 10*time.Second, true
 	}
 	var nodes []cluster.NodeID
 	for id, g := range f.governors[1:] {
 		g.SetElectionTimeout(f.timeout)
-		nodes = append(nodes, cluster.NodeID(1+id))
+		node := cluster.NodeID(1 + id)
+		nodes, gw.outboxes[node] = append(nodes, node), NewOutbox(unshared{})
+		gw.outboxes[node].Hear(f.report(node))
 	}
 	for group, leader := range f.leaders {
 		c := &caller{f: f, gateway: gw, group: group}
-		cfg.Wake = func() { c.woken = true }
+		cfg.ID = group
 		c.Group = New(cfg, nodes, Driver[bool](c))
-		c.Granted(f.grant(leader))
 		c.Leader(f.now, leader, f.term, leader)
 		gw.callers = append(gw.callers, c)
 	}
-	f.gateways = append(f.gateways, gw)
+	f.gateways, gw.groups = append(f.gateways, gw), gw.callers
 	return gw
 }
 
-func (f *fleet) grant(node cluster.NodeID) flow.Grant {
-	return f.governors[node].Grant().PerGroup(len(f.leaders), len(f.governors)-1)
+func (f *fleet) report(node cluster.NodeID) flow.Report {
+	return flow.Report{Allowance: f.governors[node].Grant().Allowance, Queue: f.governors[node].Queue().Round(10 * ms)}
 }
 
 func (c *caller) Send(t Ticket, r *Request[bool], _ uint64) {
@@ -131,6 +138,10 @@ func (c *caller) Ask(_ cluster.NodeID, _ uint64, _ []outcome.ID, tickets []Ticke
 
 func (*caller) Locate(cluster.NodeID) {}
 
+func (c *caller) EndsHold(r *Request[bool]) bool {
+	return c.f.confirms > 0 && r.born%uint64(3*c.f.confirms) == 0
+}
+
 func (c *caller) Finish(r *Request[bool]) {
 	t, now := &c.gateway.tally, c.f.now
 	t.slowest = max(t.slowest, now-r.Started)
@@ -143,11 +154,18 @@ func (c *caller) Finish(r *Request[bool]) {
 	} else {
 		t.failed++
 	}
+	if !served && r.Kind == Write && c.EndsHold(r) {
+		t.confirmsFailed++
+	}
 	if r.Data && served {
 		t.caughtServed++
 	}
 	if r.Kind == Write && r.elected != 0 {
-		t.lastVerdict = max(t.lastVerdict, now-c.f.elected)
+		t.lastSettled = max(t.lastSettled, now-c.f.elected)
+	}
+	if c.f.held[r] {
+		delete(c.f.held, r)
+		t.lastVerdict = max(t.lastVerdict, cmp.Or(r.FirstVerdict, now)-c.f.elected)
 	}
 }
 
@@ -209,8 +227,9 @@ func (f *fleet) runs(period time.Duration) bool { return period == 0 || f.now%pe
 
 func (t *tally) add(u tally) {
 	t.served, t.failed, t.caughtServed = t.served+u.served, t.failed+u.failed, t.caughtServed+u.caughtServed
+	t.lastSettled = max(t.lastSettled, u.lastSettled)
 	t.slowest, t.lastVerdict = max(t.slowest, u.slowest), max(t.lastVerdict, u.lastVerdict)
-	t.slowestWrite = max(t.slowestWrite, u.slowestWrite)
+	t.slowestWrite, t.confirmsFailed = max(t.slowestWrite, u.slowestWrite), t.confirmsFailed+u.confirmsFailed
 }
 
 func (f *fleet) serve() {
@@ -225,7 +244,7 @@ func (f *fleet) serve() {
 		v := f.served[0]
 		samples[v.ticket.Node].Add(v.cost, f.now-v.sent, v.write)
 		f.holds[v.ticket.Node] -= v.cost
-		if v.grant = f.grant(v.ticket.Node); v.ticket.Node != f.dead {
+		if v.report = f.report(v.ticket.Node); v.ticket.Node != f.dead {
 			f.replies = append(f.replies, v)
 		}
 	}
@@ -240,8 +259,7 @@ func (f *fleet) serve() {
 func (f *fleet) reply() {
 	for ; len(f.replies) > 0 && f.replies[0].left+f.lag+f.way <= f.now; f.replies = f.replies[1:] {
 		v := f.replies[0]
-		v.grant.Span += f.lag
-		v.caller.Granted(v.grant)
+		v.caller.gateway.outboxes[v.ticket.Node].Hear(v.report)
 		switch {
 		case v.ask:
 			v.caller.Answer(f.now, v.ticket, termClosed, 0)
@@ -253,9 +271,14 @@ func (f *fleet) reply() {
 	}
 	for _, gw := range f.gateways {
 		for _, c := range gw.callers {
-			if due := c.Due(); due != 0 && f.now >= due || c.woken {
-				c.woken = false
+			if due := c.Due(); due != 0 && f.now >= due {
 				c.Tick(f.now)
+			}
+		}
+		for node := range cluster.NodeID(len(gw.outboxes)) {
+			o := gw.outboxes[1+node]
+			for t, ok := o.Next(f.now); ok; t, ok = o.Next(f.now) {
+				gw.groups[t.Group].Turn(f.now, t)
 			}
 		}
 	}
@@ -274,7 +297,16 @@ func (f *fleet) failover(rate int, outage time.Duration) (all tally) {
 		}
 	}
 	before, _ := f.offer(rate, outage)
-	f.elected, f.term = f.now, f.term+1
+	f.elected, f.term, f.held = f.now, f.term+1, map[*Request[bool]]bool{}
+	for _, gw := range f.gateways {
+		for _, c := range gw.callers {
+			for r := range c.pending.all() {
+				if r.Kind == Write && !r.Unapplied() && f.leaders[c.group] == f.dead {
+					f.held[r] = true
+				}
+			}
+		}
+	}
 	for group, leader := range f.leaders {
 		if leader != f.dead {
 			continue

@@ -50,14 +50,12 @@ func (m *impatientModel) Finish(r *Request[int]) {
 		}
 		return
 	}
-	if r.Once && r.Shed && r.Outcome.Reason == outcome.NoLeader && !m.failoverIsDue(m.now, r) {
+	if r.Once && r.Shed && r.Outcome.Reason == outcome.NoLeader {
 		m.endedBlocked++
 	}
 	if r.Outcome.Status == outcome.NotApplied && r.Outcome.Reason == outcome.Overloaded {
 		m.refused++
 		r.Deadline = 1 // so that the model allows the refusal, and still checks that it is true
-	} else if r.Outcome.Status == outcome.NotApplied && r.elected != 0 && m.now-r.elected > electionTimeout/2 {
-		r.Deadline = 1 // likewise, for the verdict that is due after an election
 	}
 	m.model.Finish(r)
 }
@@ -73,7 +71,7 @@ func TestImpatientBurstsGetNoWrongAnswer(t *testing.T) {
 			if !m.calm {
 				m.disturb()
 				if m.fault(200) {
-					m.member.refused += 100 // as if another group had refused those
+					m.bestOutbox().judge.until = m.now + 3*electionTimeout // as if another group had proved an overload
 				}
 				if m.fault(10) {
 					r := m.NewRequest()

@@ -2,7 +2,6 @@ package settle
 
 import (
 	"fmt"
-	"github.com/tallyhoe/verdict/internal/model/flow"
 	"slices"
 	"testing"
 	"time"
@@ -45,6 +44,7 @@ func TestANodeThatKnowsOfNoLeaderDoesNotKeepResumedWritesFromOneThatDoes(t *test
 	s.Leader(s.now, 3, 3, 1) // only the client and n2 are cut off from n1
 	s.answer("n2 REQ b", unknown)
 	s.wait(electionTimeout / 8)
+	s.answer("n3 REQ b", committed) // until then, that leader may be dead
 	if sent := s.count("n3 REQ b"); sent != 1000 {
 		t.Errorf("%d were sent to the node that knows the leader", sent)
 	}
@@ -186,7 +186,7 @@ func TestCallersWhoLeftUseCreditOnlyUntilTheirAnswers(t *testing.T) {
 	committed := outcome.Outcome{Status: outcome.Committed}
 	for _, kind := range []Kind{Read, Write} {
 		s := newStory(t)
-		s.Granted(flow.Grant{Allowance: 2, Span: time.Millisecond})
+		s.allow(2, time.Second)
 		like := s.byDefault()
 		like.Kind = kind
 		leavers := []Ticket{s.submit('a', like), s.submit('c', like)}

@@ -101,6 +101,8 @@ func (m *model) Ask(_ cluster.NodeID, term uint64, ids []outcome.ID, tickets []T
 	}
 }
 
+func (m *model) EndsHold(r *Request[int]) bool { return r.Data%4 == 0 }
+
 func (m *model) Locate(node cluster.NodeID) {
 	if term := m.term; !m.fault(3) {
 		m.later(func() { m.Leader(m.now, node, term, cluster.NodeID(1+term%3)) })

@@ -101,7 +101,7 @@ func TestRefusalsEndWithTheSurgeThoughTheNetworkIsSlow(t *testing.T) {
 			for range clients {
 				f.join(0)
 			}
-			if got, _ := f.offer(3*capacity, time.Second); got.failed == 0 {
+			if got, _ := f.offer(3*capacity, 2*time.Second); got.failed == 0 {
 				t.Fatalf("the surge was no overload: %+v", got)
 			}
 			f.offer(capacity*7/10, 3*time.Second)
@@ -224,6 +224,18 @@ func TestAFailoverInASurgeHasItsVerdictsInTime(t *testing.T) {
 	}
 }
 
+func TestNoConfirmIsRefusedInASurge(t *testing.T) {
+	long(t)
+	for _, clients := range []int{4, 200} {
+		f := sale(clients, 10*ms)
+		f.confirms = 3 // as many as at capacity, since only a hold that is served leads to one
+		all, _ := f.offer(3*capacity, time.Second)
+		if all.add(f.failover(3*capacity, 100*ms)); all.failed == 0 || all.confirmsFailed > 0 {
+			t.Errorf("%d clients: %+v", clients, all)
+		}
+	}
+}
+
 // A host takes half of a machine's time, in spells. Seven tenths of what is left are offered.
 func TestNothingIsRefusedOnNoisyHosts(t *testing.T) {
 	long(t)
@@ -290,14 +302,14 @@ func TestAnOverloadEndsWithinASecondOfItsSurge(t *testing.T) {
 	f.offer(10*capacity, time.Second)
 	f.offer(capacity/2, time.Second)
 	for _, c := range f.gateways[0].callers[:5] {
-		if c.lastingOverload() {
+		if c.FlowState(f.now).Refusing {
 			t.Errorf("group %d still keeps its queue short", c.group)
 		}
 	}
 }
 
 // The nodes lose half of their speed for a while, as when one of them restarts beside the others.
-func TestReadsWaitOutASlowSpellAndWritesPassThem(t *testing.T) {
+func TestASlowSpellIsWaitedOut(t *testing.T) {
 	long(t)
 	f := sale(4, 2*ms)
 	f.nodesRest = 10 * ms
@@ -305,7 +317,7 @@ func TestReadsWaitOutASlowSpellAndWritesPassThem(t *testing.T) {
 	f.nodesRest = 0
 	after, _ := f.offer(capacity*7/10, 2*time.Second)
 	all.add(after)
-	if all.failed > 0 || all.slowest < 2*electionTimeout || all.slowestWrite > 2*electionTimeout {
+	if all.failed > 0 || all.slowest > 2*electionTimeout {
 		t.Errorf("%+v", all)
 	}
 }

@@ -35,7 +35,7 @@ func newStory(t testing.TB) *story {
 	s := &story{t: t, now: time.Hour, tickets: map[string]Ticket{}}
 	s.Group = New(Config{ElectionTimeout: electionTimeout, MaxPending: 5000}, []cluster.NodeID{1, 2, 3}, s)
 	s.route.turn = 0
-	s.Granted(flow.Grant{Allowance: 1 << 20, Span: flow.Initial().Span})
+	s.allow(1<<20, 0)
 	s.monitor = NewMonitor(func(node cluster.NodeID) { s.links[node].Owes = true })
 	s.Leader(s.now, 1, 3, 1)
 	return s
@@ -44,8 +44,18 @@ func newStory(t testing.TB) *story {
 // narrowCredit is how many requests may be outstanding after narrow, until one is served.
 const narrowCredit = 4
 
-// narrow gives the story the grant of an overloaded node.
-func (s *story) narrow() { s.Granted(flow.Grant{Allowance: narrowCredit, Span: time.Millisecond}) }
+// narrow gives the story the reports of saturated nodes.
+func (s *story) narrow() { s.allow(narrowCredit, time.Second) }
+
+// allow has every node report an allowance and a queue.
+func (g *Group[T]) allow(allowance int, queue time.Duration) {
+	for node := range cluster.NodeID(10) {
+		g.account(node).outbox.Hear(flow.Report{Allowance: allowance, Queue: queue})
+	}
+}
+
+// EndsHold takes the writes with capital names for confirms.
+func (*story) EndsHold(r *Request[byte]) bool { return r.Data < 'a' }
 
 func (s *story) say(format string, args ...any) {
 	s.lines = append(s.lines, fmt.Sprintf(format, args...))
@@ -186,6 +196,13 @@ func (s *story) byDefault() Request[byte] {
 	s.cfg.Impatient = true
 	r := settled
 	r.Deadline = s.now + 10*time.Second
+	return r
+}
+
+// onceByDefault is byDefault for a caller who wants the first verdict.
+func (s *story) onceByDefault() Request[byte] {
+	r := s.byDefault()
+	r.Once = true
 	return r
 }
 

@@ -11,6 +11,7 @@ import (
 type gateway struct {
 	s         *sim
 	libraries []*library
+	outboxes  map[cluster.NodeID]*settle.Outbox
 	monitor   *settle.Monitor
 	links     [maxNodes + 1]clientLink
 	polling   bool
@@ -24,7 +25,7 @@ type clientLink struct {
 }
 
 func newGateway(s *sim) *gateway {
-	gw := &gateway{s: s}
+	gw := &gateway{s: s, outboxes: map[cluster.NodeID]*settle.Outbox{}}
 	gw.monitor = settle.NewMonitor(func(id cluster.NodeID) {
 		gw.query(id, func(*process) func() { return func() {} })
 	})

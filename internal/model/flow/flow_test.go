@@ -123,20 +123,6 @@ func TestALateSenderGetsAnEqualShare(t *testing.T) {
 	}
 }
 
-func TestASlowRoundLengthensOnlyTheSpanOfAReceiverWithoutAQueue(t *testing.T) {
-	for _, c := range []struct{ named, round, want time.Duration }{
-		{125 * ms, 10 * ms, 125 * ms},
-		{125 * ms, 110 * ms, 165 * ms},
-		{125 * ms, time.Minute, 200 * ms},
-		{300 * ms, time.Minute, 300 * ms},
-		{120 * ms, time.Minute, 120 * ms},
-	} {
-		if got := (Grant{Span: c.named}).Covering(c.round).Span; got != c.want {
-			t.Errorf("a span of %v became %v for a round of %v", c.named, got, c.round)
-		}
-	}
-}
-
 func TestCreditIsNeverOpen(t *testing.T) {
 	var c Credit
 	g := Initial()

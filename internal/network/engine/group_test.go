@@ -2,47 +2,57 @@ package engine
 
 import (
 	"github.com/tallyhoe/verdict/internal/model/flow"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
+	"github.com/tallyhoe/verdict/internal/network/resp"
 	"github.com/tallyhoe/verdict/internal/settle"
 )
 
-// refuses has a new group of c send one write and hold another. After wait, a node is overloaded. It reports
-// whether the group then refuses the held one. Nothing is really sent, and the time is made up.
-func refuses(c *Client, id cluster.GroupID, now settle.Time, wait time.Duration) bool {
-	g := newGroup(c, id, cluster.Founders([]cluster.NodeID{1, 2, 3}))
-	g.logic.SetElectionTimeout(200 * time.Millisecond)
-	g.logic.Leader(now, 1, 3, 1)
-	g.logic.Granted(flow.Grant{Allowance: 1, Span: time.Millisecond})
-	for range 2 {
+// Nothing is really sent, and the time is made up.
+func TestAClientsGroupsShareANodesWindow(t *testing.T) {
+	const now = time.Hour
+	c := &Client{opts: Options{MaxPending: 1 << 16}, groups: make([]*group, 2)}
+	c.directory.Store(new(directory))
+	c.outbox(1).Hear(flow.Report{Allowance: 1})
+	for id := range c.groups {
+		g := newGroup(c, cluster.GroupID(id), cluster.Founders([]cluster.NodeID{1, 2, 3}))
+		g.logic.SetElectionTimeout(200 * time.Millisecond)
+		g.logic.Leader(now, 1, 3, 1)
 		r := g.logic.NewRequest()
-		r.Kind, r.Fresh, r.Cost = settle.Write, true, flow.WriteCost(1, 0)
+		r.Kind = settle.Read
 		g.logic.Submit(now, r)
+		if held := g.logic.FlowState(now).Held; held != id {
+			t.Errorf("group %d holds %d reads", id, held)
+		}
 	}
-	g.logic.Shed(now+wait, g.unsent[0])
-	g.logic.Tick(now + wait)
-	refused := len(g.finished) > 0
-	g.logic.AbandonAll(now + wait)
-	g.logic.Tick(now + wait) // which frees its place at the node
-	return refused
 }
 
-func TestAClientsGroupsShareTheirRefusals(t *testing.T) {
-	const start, short, surge = time.Hour, 100 * time.Millisecond, 400 * time.Millisecond
-	c := &Client{opts: Options{MaxPending: 1 << 16}, groups: make([]*group, 3)}
-	c.directory.Store(new(directory))
+func TestAWriteIsKnownToEndAHoldByItsForm(t *testing.T) {
+	for text, want := range map[string]bool{
+		"SET seat sold IFEQ ann": true,
+		"delifeq seat ann":       true,
+		"CLAIM pool ann":         true,
+		"UNRESERVE pool ann":     true,
+		"TXN IF {a}1 EQ ann IF {a}2 EQ ann THEN SET {a}1 sold SET {a}2 sold": true,
 
-	if refuses(c, 0, start, short) {
-		t.Fatal("a group refused its one held write before any surge")
-	}
-	if !refuses(c, 1, start+short, surge) {
-		t.Fatal("a group refused nothing in a surge")
-	}
-	if !refuses(c, 2, start+short+surge, short) {
-		t.Error("a group kept its one held write just after another's surge")
+		"SET seat ann NX PX 1000":             false,
+		"SET seat IFEQ":                       false,
+		"RESERVE pool ann 1 PX 1000":          false,
+		"TXN IF {a}1 ABSENT THEN SET {a}1 EQ": false,
+		"DELIFEQ seat":                        false,
+		"NOSUCH seat":                         false,
+	} {
+		var job Job
+		for word := range strings.FieldsSeq(text) {
+			job.Body = resp.AppendBulk(job.Body, word)
+		}
+		if job.endsHold() != want {
+			t.Errorf("%s: got %v", text, !want)
+		}
 	}
 }
 

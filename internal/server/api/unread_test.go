@@ -20,7 +20,7 @@ func TestInputThatWaitsForALoopShortensTheSpan(t *testing.T) {
 			in.finish(now, 20*time.Millisecond, write, write.Cost())
 			in.post(now)
 		}
-		if grant := in.gate.grant(); grant.Shortened() != want {
+		if grant := in.gate.grant(); (grant.Span < 75*time.Millisecond) != want {
 			t.Errorf("with input unread for %v, the span is %v", unread, grant.Span)
 		}
 	}

@@ -109,7 +109,7 @@ func (b *batch) send(now time.Duration, r *request.Request, then step) {
 			job.Body = appendNumber(append(job.Body, "$7\r\nENCODED\r\n$4\r\nREAD\r\n"...), int64(b.group))
 			job.Body = resp.AppendBulk(job.Body, []byte(r.Query))
 		case request.Write:
-			out.Kind, job.Words = settle.Write, 5
+			out.Kind, job.Words, job.Write = settle.Write, 5, r.Write
 			job.Body = appendNumber(append(job.Body, "$7\r\nENCODED\r\n$5\r\nWRITE\r\n"...), int64(b.group))
 			job.Body = resp.AppendBulk(appendNumber(job.Body, int64(r.ResponseRoom)), []byte(r.Write))
 			// Only an ID that is fresh is ever called not applied without a replica's word.

@@ -1,0 +1,119 @@
+package settle
+
+import (
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+)
+
+// This file keeps the outboxes told of what a group has outstanding.
+
+// An account is a group's part in one node's [Outbox].
+type account struct {
+	node   cluster.NodeID
+	outbox *Outbox
+	cost   int // of the requests that are out at the node, or parked after its answer
+	posted int // what the outbox counts
+}
+
+func (g *Group[T]) account(node cluster.NodeID) *account {
+	for _, a := range g.accounts {
+		if a.node == node {
+			return a
+		}
+	}
+	a := &account{node: node}
+	if g.cfg.Outbox != nil {
+		a.outbox = g.cfg.Outbox(node)
+	} else {
+		a.outbox = NewOutbox(unshared{})
+	}
+	g.accounts = append(g.accounts, a)
+	return a
+}
+
+func (g *Group[T]) bestOutbox() *Outbox { return g.account(g.route.best().node).outbox }
+
+// charge makes r, which has been recalled, count at a node.
+func (g *Group[T]) charge(now Time, r *Request[T], a *account) {
+	if g.outstanding == 0 {
+		g.owed = now
+	}
+	r.charged, a.cost, g.outstanding = a, a.cost+r.Cost, g.outstanding+r.Cost
+	g.postChange(now, a)
+}
+
+// discharge undoes that, and returns the account that has yet to be posted, or nil.
+func (g *Group[T]) discharge(r *Request[T]) *account {
+	a := r.charged
+	if a != nil {
+		r.charged, a.cost, g.outstanding = nil, a.cost-r.Cost, g.outstanding-r.Cost
+	}
+	return a
+}
+
+// owes returns what a's outbox should count. An orphan, a request whose caller has left, counts until it is answered,
+// since the node must still work through it. A group that is stuck or idle does not count, so that it holds up no other.
+func (g *Group[T]) owes(a *account) int {
+	if g.stuck || g.pending.len == 0 {
+		return 0
+	}
+	if p := g.route.peer(a.node); p != nil && !p.Silent {
+		return a.cost + p.orphans*g.orphanCost
+	}
+	return a.cost
+}
+
+func (g *Group[T]) postChange(now Time, a *account) {
+	if a != nil && a.posted != g.owes(a) {
+		g.post(now, a, posting{})
+	}
+}
+
+func (g *Group[T]) post(now Time, a *account, p posting) {
+	p.change, p.timeout, p.impatient = g.owes(a)-a.posted, g.timeout(), g.cfg.Impatient
+	a.posted += p.change
+	if a.outbox.post(now, p) && p.change <= 0 {
+		g.wake(now, a.outbox)
+	}
+}
+
+// wake sees to it that o's turns are taken.
+func (g *Group[T]) wake(now Time, o *Outbox) {
+	if g.cfg.Wake != nil {
+		g.cfg.Wake(o)
+	} else {
+		g.wakeBy(now) // unless release comes first
+	}
+}
+
+// earn counts a request that node has served, after it had been out for took.
+func (g *Group[T]) earn(now Time, node cluster.NodeID, took time.Duration, cost int) {
+	g.setStuck(now, false)
+	g.post(now, g.account(node), posting{served: cost, took: took})
+}
+
+func (g *Group[T]) setStuck(now Time, stuck bool) {
+	if g.stuck != stuck {
+		g.stuck, g.owed = stuck, now
+		for _, a := range g.accounts {
+			g.postChange(now, a)
+		}
+	}
+}
+
+// reviewAccounts finds out whether the group is stuck: it has answered nothing for far longer than its node usually takes.
+// It also has turns taken that a race between groups has left.
+func (g *Group[T]) reviewAccounts(now Time) {
+	owed, silence := g.outstanding > 0 || g.pending.len > 0 && g.route.orphans() > 0, now-max(g.busy, g.owed)
+	if !owed {
+		g.setStuck(now, false)
+	} else if !g.stuck && silence > g.timeout() {
+		g.setStuck(now, silence > 3*g.bestOutbox().state(now).Round)
+	}
+	for _, a := range g.accounts {
+		if a.posted != g.owes(a) || g.held.len > 0 {
+			g.post(now, a, posting{})
+		}
+	}
+}

@@ -1,0 +1,203 @@
+package settle
+
+import (
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/model/flow"
+)
+
+// An Outbox is all of a client's flow control for one node: a window, and a queue before it. The client's groups share it.
+//
+//	call ─▶ door ─▶ first:    confirms, releases, resends ─┐
+//	                ordinary: all else                     ├─▶ window ─▶ node
+//	        questions about writes, cancellations, probes ─────────────▶
+//
+// A request that waits stays with its [Group], unsent. The queue has only its ticket.
+//
+// Invariants:
+//  1. outstanding is the sum of what the groups have posted, and waiting that of their requests in the queue.
+//  2. Nothing is refused unless the client is impatient, and its judge has found an overload.
+//     The door is then shut while half a window waits. What goes first is never refused.
+type Outbox struct {
+	mu        Locker
+	impatient bool // as its groups have posted
+
+	window               window
+	judge                overloadJudge
+	outstanding, waiting int // cost
+	first, ordinary      []Turn
+}
+
+// A Locker guards what groups share. A *sync.Mutex is one.
+type Locker interface {
+	Lock()
+	Unlock()
+}
+
+// unshared is the lock of an Outbox that only one group uses.
+type unshared struct{}
+
+func (unshared) Lock()   {}
+func (unshared) Unlock() {}
+
+// A Turn is a request's place in an Outbox's queue. The request may have moved on since.
+type Turn struct {
+	Group int // its [Config.ID]
+
+	ticket  Ticket
+	cost    int
+	queued  Time
+	refused bool
+}
+
+// NewOutbox returns an empty Outbox, which uses mu.
+func NewOutbox(mu Locker) *Outbox {
+	return &Outbox{mu: mu, window: window{timeout: shortestTimeout, report: flow.InitialReport()}}
+}
+
+// Hear takes the node's latest report.
+func (o *Outbox) Hear(r flow.Report) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.window.report = r
+}
+
+// Next returns the next turn that has come, if any has. The caller must give it to its group's [Group.Turn], and then ask again.
+func (o *Outbox) Next(now Time) (_ Turn, ok bool) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	lane := &o.ordinary
+	switch {
+	case o.waitedTooLong(now):
+		o.ordinary[0].refused = true
+		o.judge.refused++
+	case !o.hasTurn(now):
+		return Turn{}, false
+	default:
+		lane = o.nextLane()
+	}
+	t := (*lane)[0]
+	if *lane = (*lane)[1:]; len(*lane) == 0 {
+		*lane = nil // so that a surge's memory is freed
+	}
+	return t, true
+}
+
+func (o *Outbox) hasTurn(now Time) bool {
+	lane := *o.nextLane()
+	return len(lane) > 0 && o.window.admits(now, o.outstanding, lane[0].cost)
+}
+
+func (o *Outbox) nextLane() *[]Turn {
+	if len(o.first) > 0 {
+		return &o.first
+	}
+	return &o.ordinary
+}
+
+func (o *Outbox) overloaded(now Time) bool { return o.impatient && now < o.judge.until }
+
+// waitedTooLong reports whether the oldest ordinary request is to be refused. That clears what has gathered while
+// the overload was being proved, and what has gathered behind the first lane since.
+func (o *Outbox) waitedTooLong(now Time) bool {
+	return len(o.ordinary) > 0 && o.overloaded(now) && now-o.ordinary[0].queued > o.window.timeout/2+o.window.round()
+}
+
+// enter counts a request as outstanding, if it may go now.
+func (o *Outbox) enter(now Time, cost int) (goes bool) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.waiting > 0 || !o.window.admits(now, o.outstanding, cost) {
+		return false
+	}
+	o.outstanding += cost
+	return true
+}
+
+// enqueue has a request wait, and reports whether a turn has come meanwhile.
+func (o *Outbox) enqueue(t Turn, first bool) (ready bool) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.waiting += t.cost
+	if first {
+		o.first = append(o.first, t)
+	} else {
+		o.ordinary = append(o.ordinary, t)
+	}
+	return o.hasTurn(t.queued)
+}
+
+// withdraw says that a request waits no longer.
+func (o *Outbox) withdraw(cost int) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.waiting -= cost
+}
+
+// A posting is a group's news for an Outbox.
+type posting struct {
+	change int // in the cost that is outstanding
+	served int // the cost of a request that was, or zero
+	took   time.Duration
+	shed   bool // the node has turned one away
+
+	timeout   time.Duration
+	impatient bool
+}
+
+// post reports whether a turn has come.
+func (o *Outbox) post(now Time, p posting) (ready bool) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.outstanding += p.change
+	o.window.timeout, o.impatient = p.timeout, p.impatient
+	if j := &o.judge; p.served > 0 || p.shed {
+		if p.served > 0 {
+			o.window.served(now, p.took, p.served)
+		}
+		j.answers, j.served = j.answers+1, j.served+p.served
+		if p.shed || o.window.saturated() {
+			j.saturated++
+		}
+		if j.due(now, &o.window) {
+			j.review(now, o.backlog(now), &o.window)
+		}
+	}
+	return o.hasTurn(now) || o.waitedTooLong(now)
+}
+
+func (o *Outbox) backlog(now Time) backlog {
+	b := backlog{cost: o.waiting, requests: len(o.first) + len(o.ordinary)}
+	if len(o.ordinary) > 0 {
+		b.age = now - o.ordinary[0].queued
+	}
+	return b
+}
+
+// shut reports whether the door is, and counts so many requests that it has refused.
+func (o *Outbox) shut(now Time, refused int) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.judge.refused += refused
+	return o.overloaded(now) && 2*o.waiting >= o.window.limit(now)
+}
+
+// A FlowState is what decides whether a group's requests are sent, held or refused. The Go client's Flow describes the fields.
+type FlowState struct {
+	Round, Span  time.Duration
+	Credit, Held int
+	Refusing     bool
+}
+
+func (o *Outbox) state(now Time) FlowState {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	w := &o.window
+	return FlowState{Round: w.round(), Span: max(w.span, w.target()), Credit: w.limit(now), Refusing: o.overloaded(now)}
+}
+
+func (o *Outbox) saturated() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.window.saturated()
+}

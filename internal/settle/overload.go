@@ -1,0 +1,76 @@
+package settle
+
+import "time"
+
+// An overloadJudge decides whether a node is offered more than it can serve.
+//
+// A stall, an election, a burst or a slow network leaves a backlog that shrinks once the node serves. So an overload is proved
+// only at a node that serves all it can, by a backlog that is long and grows fast, or that has come to be twice as long.
+// It lasts while much is refused, here or at MaxPending. A few refusals may be its own doing, and prove nothing.
+type overloadJudge struct {
+	period          // the present one
+	last     period // the one before
+	recovers Time   // from a stall. Until then, the groups hand in what they have kept back
+	excused  int    // the part of the backlog that the stall has left
+	until    Time   // the overload lasts
+}
+
+// A period is the time between two reviews: half a timeout, and then until the next answer.
+type period struct {
+	began            Time
+	waited           int // the cost that waited then
+	answers, refused int // requests
+	saturated        int // answers that found the node so
+	served           int // cost
+
+	// Once it is over:
+	length time.Duration
+	growth float64 // of the backlog, in cost a second; zero unless the node was saturated
+}
+
+// A backlog is what waits for a window.
+type backlog struct {
+	cost, requests int
+	age            time.Duration // of the oldest ordinary request
+}
+
+const (
+	longQueue        = 64 // more requests than chance leaves waiting at a small window
+	servedPerRefusal = 8  // at most, for an overload to last
+)
+
+func (p *period) refusedMuch() bool { return servedPerRefusal*p.refused > p.answers }
+
+// servesIn returns the cost that would be served in d, at the rate of p.
+func (p *period) servesIn(d time.Duration) int {
+	return int(float64(p.served) * float64(d) / float64(max(p.length, 1)))
+}
+
+// due reports whether the period is over.
+func (j *overloadJudge) due(now Time, w *window) bool { return now-j.began >= w.timeout/2 }
+
+// review ends the period.
+func (j *overloadJudge) review(now Time, b backlog, w *window) {
+	longest := 3 * w.timeout // the most work that a stall or an outage is expected to leave waiting
+	j.length = now - j.began
+	if j.length > 2*max(j.last.length, w.timeout/2) && j.began != 0 {
+		j.recovers = now + w.timeout
+	}
+	j.excused = min(j.excused, b.cost)
+	if now <= j.recovers {
+		j.excused = b.cost
+	}
+	saturated := 2*j.saturated > j.answers
+	if saturated {
+		j.growth = float64(b.cost-j.waited) / j.length.Seconds()
+	}
+
+	long := max(w.servesIn(longest), j.servesIn(longest), j.last.servesIn(longest))
+	grown, growth := b.cost-j.excused, min(j.growth, j.last.growth)
+	surges := grown > long && b.requests >= longQueue && growth > 0 && grown+int(growth*longest.Seconds()) > 2*long
+	stands := saturated && b.age > 2*longest
+	if surges || stands || j.refusedMuch() && j.last.refusedMuch() {
+		j.until = now + longest + 2*w.round()
+	}
+	j.last, j.period = j.period, period{began: now, waited: b.cost}
+}

@@ -1,0 +1,83 @@
+package settle
+
+import (
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/model/flow"
+)
+
+// widestWindow is 32 MiB of commands, or some 50,000 holds. A connection has room for twice that.
+const widestWindow = 1 << 18
+
+// A window is the cost that a client may have outstanding at one node.
+//
+// A round is the node's queue, and the way: all else that delays an answer, such as disks, jitter, pauses and the
+// client's own lag. The window is what the node serves in the way and a target. By Little's law, its queue is then
+// that target, and no delay on the way holds anything back. See journal/220-one-window-for-each-node.md.
+type window struct {
+	timeout time.Duration // see [Group.timeout]
+	report  flow.Report
+
+	recent  flow.Credit   // the cost that was served in the last span
+	usual   flow.Credit   // and in the last usualSpan of service
+	service time.Duration // a clock that passes over most of a stall, or of an idle time
+	span    time.Duration
+
+	cost, time float64 // of the latest answers, and the sum of their times by cost; both fade
+	answered   Time    // the last of them
+}
+
+const usualSpan = 500 * time.Millisecond
+
+// target is how long requests should queue at a node that is saturated. A question about a write waits behind them.
+func (w *window) target() time.Duration { return w.timeout / 5 }
+
+// round returns how long answers have lately taken.
+func (w *window) round() time.Duration { return time.Duration(w.time / max(w.cost, 1)) }
+
+func (w *window) way() time.Duration { return max(w.round()-w.report.Queue, 0) }
+
+// longestWay bounds the window where a queue passes for a part of the way, as one in the client's own link does.
+func (w *window) longestWay() time.Duration { return 2 * w.timeout }
+
+// saturated reports whether a wider window would only lengthen a queue.
+func (w *window) saturated() bool {
+	return w.report.Queue >= w.target()*3/4 || w.way() >= w.longestWay()
+}
+
+// served counts an answer to a request of the given cost, which had been out for took.
+func (w *window) served(now Time, took time.Duration, cost int) {
+	gap := max(now-w.answered, 0)
+	w.service += min(gap, w.timeout/2+w.round())
+	kept := float64(w.target()) / float64(w.target()+gap)
+	w.cost, w.time, w.answered = w.cost*kept+float64(cost), w.time*kept+float64(took)*float64(cost), now
+	w.span = min(w.way(), w.longestWay()) + w.target()
+	if !w.saturated() { // so that it doubles in each round, however long that is
+		w.span += w.way()
+	}
+	w.recent.Served(now, took, cost, flow.Grant{Span: w.span})
+	w.usual.Served(w.service, 0, cost, flow.Grant{Span: usualSpan})
+}
+
+// admits reports whether a request may join so much. It may pass the limit, unless the node is saturated and has
+// something already: one large write too many from each of hundreds of clients would be a long queue.
+func (w *window) admits(now Time, outstanding, cost int) bool {
+	if outstanding > 0 && w.saturated() {
+		outstanding += cost - 1
+	}
+	return outstanding < w.limit(now)
+}
+
+// limit returns the cost at which requests must wait.
+func (w *window) limit(now Time) int {
+	earned := w.recent.Limit(now, flow.Grant{Span: max(w.span, w.target())})
+	if !w.saturated() { // a way that has suddenly grown has not lowered what the node can serve
+		earned = max(earned, w.servesIn(min(2*w.way(), w.longestWay())))
+	}
+	return min(w.report.Allowance+earned, widestWindow)
+}
+
+// servesIn returns the cost that the node has usually served in d.
+func (w *window) servesIn(d time.Duration) int {
+	return int(float64(w.usual.Limit(w.service, flow.Grant{Span: usualSpan})) * float64(d) / float64(usualSpan))
+}
