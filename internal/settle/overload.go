@@ -5,7 +5,7 @@ import "time"
 // An overloadJudge decides whether a node is offered more than it can serve.
 //
 // A stall, an election, a burst or a slow network leaves a backlog that shrinks once the node serves. So an overload is proved
-// only at a node that serves all it can, by a backlog that is long and grows fast, or that has come to be twice as long.
+// only at a node that serves all it can, by a backlog that is long and grows fast, or one that stands at twice that length.
 // It lasts while much is refused, here or at MaxPending. A few refusals may be its own doing, and prove nothing.
 type overloadJudge struct {
 	period          // the present one
@@ -39,6 +39,9 @@ const (
 	servedPerRefusal = 8  // at most, for an overload to last
 )
 
+// longestBacklog is the most work that a stall or an outage is expected to leave waiting.
+func longestBacklog(timeout time.Duration) time.Duration { return 3 * timeout }
+
 func (p *period) refusedMuch() bool { return servedPerRefusal*p.refused > p.answers }
 
 // servesIn returns the cost that would be served in d, at the rate of p.
@@ -51,10 +54,10 @@ func (j *overloadJudge) due(now Time, w *window) bool { return now-j.began >= w.
 
 // review ends the period.
 func (j *overloadJudge) review(now Time, b backlog, w *window) {
-	longest := 3 * w.timeout // the most work that a stall or an outage is expected to leave waiting
+	longest := longestBacklog(w.timeout)
 	j.length = now - j.began
 	if j.length > 2*max(j.last.length, w.timeout/2) && j.began != 0 {
-		j.recovers = now + w.timeout
+		j.recovers = now + min(j.length, longest)
 	}
 	j.excused = min(j.excused, b.cost)
 	if now <= j.recovers {
@@ -67,8 +70,8 @@ func (j *overloadJudge) review(now Time, b backlog, w *window) {
 
 	long := max(w.servesIn(longest), j.servesIn(longest), j.last.servesIn(longest))
 	grown, growth := b.cost-j.excused, min(j.growth, j.last.growth)
-	surges := grown > long && b.requests >= longQueue && growth > 0 && grown+int(growth*longest.Seconds()) > 2*long
-	stands := saturated && b.age > 2*longest
+	surges := grown > long && b.requests*grown >= longQueue*b.cost && growth > 0 && grown+int(growth*longest.Seconds()) > 2*long
+	stands := saturated && b.age > 2*longest && b.cost >= j.last.waited
 	if surges || stands || j.refusedMuch() && j.last.refusedMuch() {
 		j.until = now + longest + 2*w.round()
 	}
