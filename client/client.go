@@ -35,24 +35,18 @@ type Options struct {
 	// Timeout bounds every request, retries included. The default is 10 s.
 	Timeout time.Duration
 
-	// Patient lets a request wait for an overloaded group for nearly half of the Timeout,
-	// and go on trying after a change of leader. It gives up the promise of a verdict
-	// within two election timeouts, so it is for batch jobs, and not for buyers.
+	// Patient lets requests wait for an overloaded node until their Timeout is nearly over. It is for batch jobs.
 	//
-	// Without it, a request that an overloaded group does not take finishes as [Overloaded]
-	// within two election timeouts, and sooner once the overload is plain. A read may wait for ten
-	// behind a queue that is no longer than a stall or a failover leaves. A write that a slow
-	// change of leader leaves no time to send again finishes as [NotApplied].
-	// Either way, a request waits for a group that serves nothing until the Timeout,
-	// unless it has [Once] and cannot have reached the old leader.
+	// Without it, requests still wait out a burst, a stall or a failover. But once a backlog
+	// proves an overload, new holds and reads finish at once as [Overloaded], so that the rest stay quick.
+	// Confirms, releases and resends go first, and are not refused for that.
 	//
-	// It gains fewer refusals: in a model, a stall of 1 s refused 67,155 of 480,000 requests without it, and none
-	// with the long wait. It is off for the sake of that promise. See
-	// journal/bugs/G13-held-write-silent-for-seconds.md.
+	// It gains fewer refusals, and is off because in a surge every buyer would wait for seconds.
+	// See journal/220-one-window-for-each-node.md.
 	Patient bool
 
 	// MaxPending bounds the unfinished requests to each group. Any more finish
-	// at once, as [Overloaded]. The default is 65,536.
+	// at once, as [Overloaded]. The default is 65,536. Confirms and releases are taken up to twice that.
 	//
 	// Writes [WithID], Cancel and Fate have a bound of their own, of the same size. At
 	// that bound their callers wait for room, within the Timeout. What a callback starts

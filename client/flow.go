@@ -8,13 +8,13 @@ import (
 )
 
 // A Flow shows why a Client holds back or refuses requests for a group. It is for logs, and its fields may change.
-// The credit grows only while the round is shorter than the span.
+// All but Held are those of the group's node, whose window its groups share.
 type Flow struct {
-	Round    time.Duration // the longest for which a request that was lately served had been out
+	Round    time.Duration // what answers have lately taken
 	Span     time.Duration // what was served in so long may be outstanding
 	Credit   int           // that amount, where a small read counts one
 	Held     int           // requests that wait to be sent
-	Refusing bool          // an overload has lasted, so only a short queue is kept
+	Refusing bool          // the node is overloaded, so only a short queue is kept
 }
 
 // Flow returns the present state for the group that holds key.
