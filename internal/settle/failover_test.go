@@ -69,10 +69,10 @@ func TestACaughtWriteIsRetriedUntilItCommitsUnlessItIsOnce(t *testing.T) {
 	}
 }
 
-// The node that has it says that it may still commit. So only a cancellation can give it a verdict in time.
-func TestAWriteWithOnceThatStaysOpenAfterAnElectionIsCancelled(t *testing.T) {
+// No question can prove such a write dead. So only a cancellation can give it a verdict in time.
+func TestAResumedWriteThatStaysOpenAfterAnElectionIsCancelled(t *testing.T) {
 	s := newCancellingStory(t)
-	r := s.onceByDefault()
+	r := s.byDefault()
 	r.Fresh = false
 	s.submit('a', r)
 	s.wait(resolution)

@@ -199,13 +199,6 @@ func (s *story) byDefault() Request[byte] {
 	return r
 }
 
-// onceByDefault is byDefault for a caller who wants the first verdict.
-func (s *story) onceByDefault() Request[byte] {
-	r := s.byDefault()
-	r.Once = true
-	return r
-}
-
 // latestAttempt returns the ticket of the named write's latest attempt.
 func (s *story) latestAttempt(name string) (latest Ticket) {
 	for line, t := range s.tickets {

@@ -1,6 +1,6 @@
 # K44. Clients refuse calls that their group has room for
 
-**Expected to fail:** TestNothingIsRefusedBelowCapacityOnANetworkThatHasBecomeSlow, TestHundredsOfClientsRefuseNothingAfterAStallBelowCapacity, TestOneRefusalAfterAnOutageDoesNotRefuseTheBacklog, TestAFailoverCommitsAllHoldsOfAHotGroupOnASlowNetwork.
+**Fixed** by [one window for each node](../220-one-window-for-each-node.md). Its four marked tests pass unchanged, and are ordinary ones now.
 
 **Found by** a model that listed the failures which the journal and the documents already showed.
 

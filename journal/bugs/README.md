@@ -462,7 +462,7 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [K41. New IDs get `EXPIRED` for 61 s after a restore or a lossy recovery](K41-new-ids-expire-after-a-loss.md) **open**
 - [K42. The customer's sale is not carried in full](K42-the-sale-is-not-carried.md) **open**
 - [K43. Answers are slow in a surge's first second](K43-slow-answers-as-a-surge-begins.md) **open**
-- [K44. Clients refuse calls that their group has room for](K44-needless-refusals.md) **open**
+- [K44. Clients refuse calls that their group has room for](K44-needless-refusals.md)
 - [K45. Disks that another program keeps full stop reads and releases](K45-full-disks-stop-reads-and-releases.md) **open**
 - [K46. A full disk can fail the store until a restart](K46-a-full-disk-needs-a-restart.md) **open**
 - [K48. A node whose clock was far behind refused a peer's newer certificate](K48-a-newer-certificate-and-a-slow-clock.md) **open**
