@@ -11,4 +11,6 @@ The count towards that step is saved only with a replica's other state, and an o
 **Fixed.** Only ten seconds of service could work off that assumption, however the outages ran. One whole hold of *unbroken* service, 2 s while the floor lags little, now frees the floor, as the manual says.
 Every write that waited through the outage has had that time in which to learn its outcome. The count is not saved, since a restart ends it. The test now passes unmarked, and the audit's check is unchanged.
 
+The first version counted a pause of the process as unbroken service, and so freed the floor too soon. Seeds 134 and 217 then showed `EXPIRED` for a write that had waited through the pause. It was never released.
+
 Some lag must stay: a write that is resent just after an outage looks like a new one with an old ID. A floor that lags keeps more outcomes, so it never let a write run twice.

@@ -85,7 +85,7 @@ func (h *FloorHold) Watch(p Progress, state *kv.State) {
 	lost := max(now.Elapsed-h.looked.Elapsed-served, 0)
 	h.looked, h.left, h.saved.Served = now, min(h.left+2*lost-served, h.fitHold(longestFloorHold)), h.saved.Served+served
 	h.calm += served
-	if served == 0 && lost > 0 {
+	if lost > served { // a pause of this process is an outage too
 		h.calm = 0
 	}
 
