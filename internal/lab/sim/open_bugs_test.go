@@ -188,14 +188,15 @@ func TestBeforeFinalizeADeposedLeaderDoesNotSayNoRoomOfACommittedID(t *testing.T
 	playSeed(t, 5028997)
 }
 
+// These seeds showed oneway-1 at 1b9dac7c. Any change to the simulated load gives them another run.
 func TestALeaderThatIsLeftWithOneWayLinksGivesPromptVerdicts(t *testing.T) {
-	playSeed(mark.OpenBug(t, "oneway-1", "^two-timeouts"), 5083403)
+	playSeed(mark.OpenBugAtTimes(t, "oneway-1", "^two-timeouts"), 5083403)
 }
 
 func TestANodeThatCannotSendAnswersAFateInTime(t *testing.T) {
-	playSeed(mark.OpenBug(t, "oneway-1", "^prompt-unknown"), 5089530)
+	playSeed(mark.OpenBugAtTimes(t, "oneway-1", "^prompt-unknown"), 5089530)
 }
 
 func TestAPlainWriteThatWaitsBehindLossyLinksGetsItsVerdict(t *testing.T) {
-	playSeed(mark.OpenBug(t, "oneway-1", "^three-answers"), 6002083)
+	playSeed(mark.OpenBugAtTimes(t, "oneway-1", "^three-answers"), 6002083)
 }
