@@ -74,7 +74,7 @@ func (c *client) wantTagged(n int, want string) {
 func TestAClientThatKeepsItsCreditIsToldItsGrant(t *testing.T) {
 	c := startNarrow(t).dialWithCredit()
 	c.send("SET a 1")
-	c.want(fmt.Sprintf(">[credit %d %d]", smallTrust/(testGroups/2), flow.Initial().Span.Milliseconds()), "[1 OK]")
+	c.want(fmt.Sprintf(">[credit %d %d %d 0]", smallTrust/(testGroups/2), flow.Initial().Span.Milliseconds(), smallTrust), "[1 OK]")
 }
 
 func TestABusyNodeIsNotGivenMore(t *testing.T) {
