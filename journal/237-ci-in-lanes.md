@@ -50,7 +50,7 @@ Data stays on the real disk: in memory the tests would be steadier, but easier.
 - Each package first had four cores to itself. Many only wait: `client` took 39 s, and 6 s of processor time.
 - The widest jobs first started first. A parallel large test of 384 s then started last, and ended the run alone. Jobs of over a minute now go first.
 - Large tests were to get four cores. TestRunawayScriptsCauseNoElection had a read refused when other tests were started on its two cores, as in [200](200-tests-on-real-nodes-under-load.md). They had a whole machine before, so they get eight.
-- Three tests were to share a lane under the race detector. On a lane of two cores, TestAScriptLoadedAtAProxyRunsInOrderThroughAFailover then had a script refused as overloaded, which is a true answer that it does not accept. Two share a lane now.
+- Three tests were to share a lane under the race detector. On a lane of two cores, TestAScriptLoadedAtAProxyRunsInOrderThroughAFailover then had a script refused as overloaded, and TestEveryPieceOfAPipelineIsTimedFromWhenItCame a write, in two runs of two. Both are true answers that those tests do not accept, and both tests are unchanged. The second passed eight runs of eight with two cores or more. Two share a lane now.
 - The old script counted the races in storage as work without a clock. At the idle priority, a store took over its 3 s to close, and TestPackingTokensChangesForNoMixWhichLogCounts failed. They now have cores of their own.
 - Compiling a planted bug with `GOGC=800` took 17.7 s of processor time, against 19.4. That is too little to keep.
 - A folder for each job made one test's socket path too long. That test now uses a socket without a path.
@@ -69,6 +69,7 @@ The difference is mostly cores that a test holds and does not use. Four cores fo
 | `backlog`: the last verdict | 407 ms | 577 ms |
 | `pending`: holds refused | 7,328 | 10,431 |
 
+On six busy cores both met them, with last verdicts at 113 and 207 ms.
 Wider limits or fewer seeds would pass under the old names while checking less. Instead a machine with under eight cores leaves out `race`, `seeds`, `plant`, `proofs`, `fuzz` and `timed`, and its summary says so.
 A change must still pass all steps on a large machine before a release.
 
