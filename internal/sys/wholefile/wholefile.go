@@ -9,6 +9,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -16,17 +18,52 @@ import (
 
 // Create makes a file that appears with all of its content or not at all. It fails with [fs.ErrExist] if the name is taken.
 func Create(path string, mode fs.FileMode, content []byte) error {
-	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".partial-")
+	return Write(path, func(file *os.File) error {
+		_, err := file.Write(content)
+		return errors.Join(err, file.Chmod(mode))
+	})
+}
+
+const partial = ".partial-"
+
+// Write is [Create] for content that fill writes. If the process is killed, it leaves a file for [Sweep].
+func Write(path string, fill func(*os.File) error) error {
+	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+partial)
 	if err != nil {
 		return err
 	}
 	defer os.Remove(file.Name())
-	_, err = file.Write(content)
-	if err := errors.Join(err, file.Chmod(mode), file.Sync(), file.Close()); err != nil {
+	defer file.Close()
+	if err := TryLock(file); err != nil {
+		return err
+	}
+	if err := fill(file); err != nil {
+		return err
+	}
+	if err := file.Sync(); err != nil {
 		return err
 	}
 	return Publish(file.Name(), path)
 }
+
+// Sweep removes the unfinished files of killed processes, for all paths that begin with prefix. A running [Write] has locked its own.
+func Sweep(prefix string) {
+	dir, begin := filepath.Split(prefix)
+	entries, _ := os.ReadDir(filepath.Join(dir, "."))
+	for _, e := range entries {
+		if !e.Type().IsRegular() || !strings.HasPrefix(e.Name(), begin) || !partialName.MatchString(e.Name()) {
+			continue
+		}
+		if file, err := os.Open(dir + e.Name()); err == nil {
+			if TryLock(file) == nil {
+				os.Remove(file.Name())
+			}
+			file.Close()
+		}
+	}
+}
+
+var partialName = regexp.MustCompile(regexp.QuoteMeta(partial) + `\d+$`)
 
 // Publish gives a finished file its lasting name, durably. It fails with [fs.ErrExist] if that is taken.
 func Publish(finished, path string) error {
