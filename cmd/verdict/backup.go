@@ -162,7 +162,7 @@ func contentsOf(h backup.Header) string {
 	if len(h.Ends) > 0 {
 		return "what a salvage found"
 	}
-	return "every write acknowledged before " + h.Began.Format(time.RFC3339)
+	return "every write acknowledged before " + h.Began.Format(time.RFC3339Nano)
 }
 
 // printLosses says what a salvaged file may lack.

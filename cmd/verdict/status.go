@@ -88,6 +88,9 @@ func printStatus(w io.Writer, s server.Status) {
 	if s.Level != 0 {
 		fmt.Fprintf(w, "\nlevel: %d", s.Level)
 	}
+	if s.ArchiveAge != 0 {
+		fmt.Fprintf(w, "\narchive: the last cut is %v old", s.ArchiveAge.Round(100*time.Millisecond))
+	}
 	fmt.Fprintf(w, "\ncluster %s: %d of %d nodes up, %d of %d groups led\n", s.Cluster, up, len(s.Nodes), led, len(s.Groups))
 	if s.Salvaged {
 		fmt.Fprintln(w, "A salvage has begun. The groups that it has sealed have leaders, but take no reads or writes.")

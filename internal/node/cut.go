@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/core/archive"
 	"github.com/tallyhoe/verdict/internal/core/host"
 	"github.com/tallyhoe/verdict/internal/core/message"
 	"github.com/tallyhoe/verdict/internal/core/replica"
@@ -15,7 +16,7 @@ import (
 )
 
 // Tails has the last entry of some groups' logs.
-type Tails map[cluster.GroupID]message.EntryID
+type Tails = archive.Tails
 
 func (n *Node) eachDataReplica(f func(cluster.GroupID, *replica.Replica)) {
 	n.each(func(s *shard) { s.host.EachDataReplica(f) })

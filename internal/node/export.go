@@ -17,7 +17,8 @@ import (
 
 // An Export copies out one group as it was at one entry, while the group goes on.
 type Export struct {
-	At message.EntryID
+	At      message.EntryID
+	Members cluster.Members // as of At; only [Node.Export] and [Node.ExportSealed] give them
 
 	node   *Node
 	group  cluster.GroupID
@@ -86,7 +87,10 @@ func (n *Node) Freeze(groups []cluster.GroupID) {
 func (n *Node) exportFrom(ctx context.Context, g cluster.GroupID, index uint64) (*Export, error) {
 	x := &Export{node: n, group: g}
 	for {
-		n.between(g, func(h *host.Host) { x.source, x.At = h.Snapshot(g, index) })
+		n.between(g, func(h *host.Host) {
+			x.source, x.At = h.Snapshot(g, index)
+			x.Members = h.Replica(g).Members
+		})
 		if x.source != nil {
 			return x, nil
 		}

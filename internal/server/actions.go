@@ -8,6 +8,8 @@ func isAction(verb string, arg []byte) bool {
 		return false
 	case "restore-load": // the pieces between restore-plan and restore-found
 		return false
+	case "archive-cut", "archive-read": // many each second; an archive shows in the log by its bases
+		return false
 	case "config":
 		var req ConfigRequest
 		return Decode(arg, &req) == nil && len(req.Set) > 0

@@ -30,6 +30,8 @@ type BackupRequest struct {
 
 	At message.EntryID `json:"at,omitzero"` // the group's entry in a cut; without one, the copy is of the present
 
+	Base bool `json:"base,omitempty"` // the copy is for an archive
+
 	// A salvage gives one of these.
 	Sealed bool                `json:"sealed,omitempty"`
 	Lost   placement.LostGroup `json:"lost,omitzero"`
@@ -43,6 +45,7 @@ type Piece struct {
 	Index   uint64
 	Chunks  [][]byte
 	Last    bool
+	Members cluster.Members // only for the base of an archive
 
 	// Split says that the last of Chunks continues in the first of the next piece. A
 	// restore needs that, since one chunk can be larger than the command that carries it.
@@ -64,8 +67,7 @@ func (p *Piece) Room() int {
 	return max(room, 0)
 }
 
-// An exporter holds the one export that a node has open. A new one ends the
-// last, so backups cost a node one more copy of one group at most.
+// An exporter holds one open export. A new one ends the last, so it costs a node one more copy of one group at most.
 type exporter struct {
 	mu     sync.Mutex
 	export *node.Export // nil if none is open
@@ -83,11 +85,15 @@ type backupSource struct {
 	store    *store.Store
 	frozen   *frozenGroups
 	exporter exporter
+	bases    exporter // of archives, which begin one at any time
 	cutWatch cutWatch
 }
 
 func (b *backupSource) backup(ctx context.Context, req BackupRequest) (p Piece, err error) {
 	x := &b.exporter
+	if req.Base {
+		x = &b.bases
+	}
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	if m := b.cached(); req.Cluster != m.Cluster || int(req.Group) >= len(m.Groups) {
@@ -123,6 +129,9 @@ func (x *exporter) prepare() {
 		return
 	}
 	p := Piece{Cluster: x.next.Cluster, Group: x.next.Group, Term: x.export.At.Term, Index: x.export.At.Index}
+	if x.next.Base {
+		p.Members = x.export.Members
+	}
 	for x.failed == nil && !p.Last && p.Room() > 0 {
 		var chunk []byte
 		chunk, p.Last, x.failed = x.export.Next()

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/core/archive"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/node"
 	"github.com/tallyhoe/verdict/internal/sys/sleep"
@@ -16,10 +17,7 @@ import (
 
 // This file finds a cut: for each group, the entry at which its log ended at one and the same instant. A backup of the states at
 // those entries has no write without all those that came before it, in any group. So it tears no cart, nor any protocol of a user's.
-//
-// One node asks all leaders where their logs end, and asks again once all have answered. If no log has grown, each ended there
-// between the two rounds. If each leader then commits another entry in its term, it was the true leader, and its log is committed.
-// No clock is trusted. The leaders pause between the rounds only so that this succeeds under load.
+// Package archive has the argument. A backup's cut differs in that the replicas keep their states at it.
 
 const (
 	cutAttempts = 20
@@ -65,12 +63,12 @@ func (b *backupSource) findCut(ctx context.Context, req CutRequest) (node.Tails,
 func (b *backupSource) tryCut(ctx context.Context, m *cluster.Map, pause time.Duration) (node.Tails, error) {
 	// This round opens the connections, and finds the nodes that are silent, so that the pause waits for neither.
 	held, _ := each(m.Nodes, func(n cluster.Node) (node.Tails, error) { return b.askTails(ctx, n, "resume", node.Tails{}) })
-	if len(latestTails(held)) < len(m.Groups) {
+	if len(archive.Latest(held)) < len(m.Groups) {
 		return nil, errors.New("some group has no leader that this node can reach")
 	}
 	var leaders, holders []int
 	for i := range held {
-		if len(latestTails(held[i:i+1])) > 0 {
+		if len(archive.Latest(held[i:i+1])) > 0 {
 			leaders = append(leaders, i)
 		}
 		if len(held[i]) > 0 {
@@ -79,14 +77,14 @@ func (b *backupSource) tryCut(ctx context.Context, m *cluster.Map, pause time.Du
 	}
 
 	before, _ := each(leaders, func(i int) (node.Tails, error) { return b.askTails(ctx, m.Nodes[i], "pause", pause) })
-	cut := latestTails(before)
+	cut := archive.Latest(before)
 	after, _ := each(holders, func(i int) (node.Tails, error) {
 		for g := range held[i] {
 			held[i][g] = cut[g]
 		}
 		return b.askTails(ctx, m.Nodes[i], "resume", held[i])
 	})
-	if len(cut) < len(m.Groups) || !maps.Equal(cut, latestTails(after)) {
+	if archive.Unmoved(len(m.Groups), before, after) == nil {
 		return nil, errPauseEnded
 	}
 
@@ -99,24 +97,8 @@ func (b *backupSource) tryCut(ctx context.Context, m *cluster.Map, pause time.Du
 	return cut, nil
 }
 
-// latestTails returns what the latest of each group's leaders has said.
-func latestTails(answers []node.Tails) node.Tails {
-	latest := node.Tails{}
-	for _, tails := range answers {
-		for g, tail := range tails {
-			if tail.Term > latest[g].Term {
-				latest[g] = tail
-			}
-		}
-	}
-	return latest
-}
-
 func (b *backupSource) askTails(ctx context.Context, n cluster.Node, step string, arg any) (node.Tails, error) {
-	to := b.callee(n)
-	to.Keep = true
-	tails, _, err := timedCall[node.Tails](ctx, b.calls, askTimeout, to, "cut-"+step, arg)
-	return tails, err
+	return callKept[node.Tails](ctx, b.calls, n, "cut-"+step, arg)
 }
 
 func (b *backupSource) pause(_ context.Context, d time.Duration) (node.Tails, error) {

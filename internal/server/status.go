@@ -33,6 +33,8 @@ type Status struct {
 	LeaderZone string                   `json:"leader_zone,omitempty"`
 
 	Settings cluster.Settings `json:"settings,omitzero"`
+
+	ArchiveAge time.Duration `json:"archive_age_ns,omitempty"` // of the last stored cut, if the node that was asked has heard of one
 }
 
 // A NodeStatus describes a node. It counts data groups only.
@@ -83,8 +85,9 @@ type GroupStatus struct {
 // An inspector answers the operators' verbs that change nothing.
 type inspector struct {
 	*identity
-	calls   *caller
-	surveys *surveyor
+	calls      *caller
+	surveys    *surveyor
+	archiveAge func() time.Duration
 
 	overview overviewCache
 	pendings shared[Pending]
@@ -93,7 +96,9 @@ type inspector struct {
 
 func (in *inspector) status(ctx context.Context, _ none) (Status, error) {
 	found := in.surveys.patientSurvey(ctx)
-	return statusOf(in.cached(), found), nil
+	status := statusOf(in.cached(), found)
+	status.ArchiveAge = in.archiveAge()
+	return status, nil
 }
 
 func statusOf(m *cluster.Map, found findings) Status {

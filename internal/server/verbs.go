@@ -42,6 +42,9 @@ func (s *server) adminVerbs() verbs {
 		"backup-cut":  memberVerb(s, s.backups.findCut),
 		"backup-keep": memberVerb(s, s.backups.keepCut),
 
+		"archive-cut":  memberVerb(s, s.archives.cut),
+		"archive-read": memberVerb(s, s.archives.read),
+
 		"upgrade-status":   s.unlessOutdated(memberVerb(s, s.inspector.upgradeStatus), verb(s.upgrader.status)),
 		"upgrade-finalize": s.unlessOutdated(memberVerb(s, s.editor.finalizeUpgrade), verb(s.upgrader.finalize)),
 
@@ -80,6 +83,11 @@ func (s *server) peerVerbs() verbs {
 		"cut-pause":  memberVerb(s, s.backups.pause),
 		"cut-resume": memberVerb(s, s.backups.resume),
 		"cut-keep":   memberVerb(s, s.backups.keepOwnCuts),
+
+		"archive-survey":    memberVerb(s, s.archives.answerSurvey),
+		"archive-begin-cut": memberVerb(s, s.archives.beginCut),
+		"archive-end-cut":   memberVerb(s, s.archives.endCut),
+		"archive-read":      memberVerb(s, s.archives.readOwn),
 
 		recovery.VerbRetire:    recoveryVerb(s, (*recovery.Participant).Retire),
 		recovery.VerbBootstrap: recoveryVerb(s, (*recovery.Participant).Bootstrap),
@@ -127,12 +135,12 @@ func (s *server) serveAdmin(ctx context.Context, name string, arg []byte) ([]byt
 }
 
 // Encode returns a verb's argument or reply as it travels: in JSON, except that
-// a [Piece] is in gob, because JSON is too slow for gigabytes.
+// a [Piece] and [ArchiveRuns] are in gob, because JSON is too slow for gigabytes.
 func Encode(v any) ([]byte, error) {
 	if text, encoded := v.(json.RawMessage); encoded {
 		return text, nil
 	}
-	if _, bulk := v.(Piece); !bulk {
+	if !isBulk(v) {
 		return json.Marshal(v)
 	}
 	var b bytes.Buffer
@@ -142,10 +150,18 @@ func Encode(v any) ([]byte, error) {
 
 // Decode is the inverse of [Encode].
 func Decode(text []byte, v any) error {
-	if _, bulk := v.(*Piece); bulk {
+	if isBulk(v) {
 		return gob.NewDecoder(bytes.NewReader(text)).Decode(v)
 	}
 	return json.Unmarshal(text, v)
+}
+
+func isBulk(v any) bool {
+	switch v.(type) {
+	case Piece, *Piece, ArchiveRuns, *ArchiveRuns:
+		return true
+	}
+	return false
 }
 
 // verb makes a handler of a typed function.

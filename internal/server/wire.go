@@ -31,6 +31,7 @@ type member struct {
 	seeker     newsSeeker
 	admitter   admitter
 	backups    backupSource
+	archives   archiveSource
 	recoverer  recoverer
 	outages    outageLogger
 	inspector  inspector
@@ -54,13 +55,14 @@ func (s *server) wireMember() {
 		identity: me, calls: calls, maps: &s.maps, surveys: &s.surveys,
 		callers: &s.reporter.callers, noteAddress: keeper.noteAddress, enrolments: editQueue{edit: s.placement.edit},
 	}
+	s.archives = archiveSource{identity: me, calls: calls, node: s.node}
 	s.backups = backupSource{identity: me, calls: calls, node: s.node, store: s.store, frozen: &s.frozen}
 	s.recoverer = recoverer{
 		identity: me, calls: calls, surveys: &s.surveys, placement: &s.placement, node: s.node,
 		frozen: &s.frozen, writeFile: s.store.WriteFile, telling: make(chan struct{}, maxTelling(s.keys.GuestMemory)),
 	}
 	s.outages = outageLogger{identity: me, surveys: &s.surveys, node: s.node}
-	s.inspector = inspector{identity: me, calls: calls, surveys: &s.surveys}
+	s.inspector = inspector{archiveAge: s.archives.age, identity: me, calls: calls, surveys: &s.surveys}
 	s.editor = mapEditor{identity: me, calls: calls, surveys: &s.surveys, placement: &s.placement, orders: editQueue{edit: s.placement.edit}}
 	s.controller = controlAccess{
 		identity: me, calls: calls, surveys: &s.surveys, placement: &s.placement, changer: &s.changer,

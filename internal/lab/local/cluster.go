@@ -162,7 +162,7 @@ func (c *Cluster) found(ctx context.Context) error {
 	}
 	subcommand, args := "init", []string{"--nodes", strings.Join(peers, ","), "--replicas", strconv.Itoa(c.cfg.Replicas)}
 	if c.cfg.Backup != "" {
-		subcommand, args = "restore", append(args, c.cfg.Backup)
+		subcommand, args = "restore", slices.Concat(args, c.cfg.RestoreFlags, []string{c.cfg.Backup})
 	}
 	if c.cfg.Backup == "" || c.cfg.Regroup {
 		args = append(args, "--groups", strconv.Itoa(c.cfg.Groups))
@@ -280,19 +280,29 @@ func (c *Cluster) Addrs() (addrs []string) {
 // Run runs a verdict subcommand against the first running node, and returns its
 // standard output. If it exits with a failure, the error wraps an [exec.ExitError].
 func (c *Cluster) Run(ctx context.Context, subcommand string, args ...string) ([]byte, error) {
-	running := c.Running()
-	if len(running) == 0 {
-		return nil, fmt.Errorf("verdict %s: no node is running", subcommand)
+	cmd, err := c.Command(ctx, subcommand, args...)
+	if err != nil {
+		return nil, err
 	}
 	var stderr bytes.Buffer
-	cmd := exec.CommandContext(ctx, c.cfg.Binary, slices.Concat([]string{subcommand, "--addr", running[0].Addr}, c.Access(auth.Admin).Flags(), args)...)
-	cmd.Env, cmd.Stderr = c.env(), &stderr
-	c.reaper.adopt(cmd)
+	cmd.Stderr = &stderr
 	out, err := cmd.Output()
 	if err != nil {
 		err = fmt.Errorf("verdict %s: %w: %s", subcommand, err, bytes.TrimSpace(stderr.Bytes()))
 	}
 	return out, err
+}
+
+// Command is [Cluster.Run] for a caller that starts the process itself. That ends with the cluster, at the latest.
+func (c *Cluster) Command(ctx context.Context, subcommand string, args ...string) (*exec.Cmd, error) {
+	running := c.Running()
+	if len(running) == 0 {
+		return nil, fmt.Errorf("verdict %s: no node is running", subcommand)
+	}
+	cmd := exec.CommandContext(ctx, c.cfg.Binary, slices.Concat([]string{subcommand, "--addr", running[0].Addr}, c.Access(auth.Admin).Flags(), args)...)
+	cmd.Env = c.env()
+	c.reaper.adopt(cmd)
+	return cmd, nil
 }
 
 // Close kills every node, which loses no acknowledged write, and leaves the

@@ -31,8 +31,9 @@ type Config struct {
 
 	Memory int64 // bytes that the nodes divide among them; 0 lets each reckon with the whole machine
 
-	Backup  string // a file to found the cluster from, which must have as many Groups
-	Regroup bool   // unless this is set
+	Backup       string // a file to found the cluster from, which must have as many Groups
+	Regroup      bool   // unless this is set
+	RestoreFlags []string
 
 	Finalize bool // a cluster that is resumed is upgraded, if its nodes wait for that
 

@@ -49,13 +49,7 @@ func (r *regrouper) read(g cluster.GroupID) (io.ReaderAt, error) {
 
 	var out bytes.Buffer
 	out.Grow(int(state.Stats().Bytes))
-	w, source := snapshot.NewWriter(&out, disk.SnapshotMeta{Group: g, Term: highest.Term, Index: highest.Index}), state.Snapshot()
-	var chunk []byte
-	for last := false; !last; {
-		chunk, last = source.Next(chunk[:0])
-		w.Write(chunk)
-	}
-	err := w.Close()
+	err := writeState(&out, disk.SnapshotMeta{Group: g, Term: highest.Term, Index: highest.Index}, state)
 	return bytes.NewReader(out.Bytes()), err
 }
 

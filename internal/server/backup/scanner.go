@@ -9,6 +9,7 @@ import (
 	"io"
 	"math/rand/v2"
 
+	"github.com/tallyhoe/verdict/internal/core/disk"
 	"github.com/tallyhoe/verdict/internal/core/kv"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/storage/snapshot"
@@ -24,7 +25,8 @@ type Summary struct {
 type scanner struct {
 	Summary // Bytes is how many it has read
 	in      io.Reader
-	next    int // group
+	next    int               // group
+	meta    disk.SnapshotMeta // of the one before
 }
 
 // newScanner reads the header. The scanner is never nil.
@@ -47,20 +49,19 @@ func (s *scanner) Read(b []byte) (int, error) {
 func (s *scanner) group(w io.Writer) error { return s.groupBy(w, checkFormat) }
 
 // load is group, and also loads the group as a restore would.
-func (s *scanner) load() error {
+func (s *scanner) load() (*kv.State, error) {
 	g := cluster.GroupID(s.next)
 	loader := kv.NewLoader(g, kv.Heap, rand.Uint64())
 	defer loader.Close()
 	err := s.groupBy(io.Discard, func(chunk []byte) error { return cmp.Or(checkFormat(chunk), loader.Load(chunk)) })
 	if err != nil {
-		return err
+		return nil, err
 	}
 	state, err := loader.Finish()
 	if err != nil {
-		return fmt.Errorf("group %d: %w", g, err)
+		return nil, fmt.Errorf("group %d: %w", g, err)
 	}
-	state.Close()
-	return nil
+	return state, nil
 }
 
 func (s *scanner) groupBy(w io.Writer, check func(chunk []byte) error) error {
@@ -82,6 +83,7 @@ func (s *scanner) snapshot(g cluster.GroupID, w io.Writer, use func(chunk []byte
 	if err != nil {
 		return err
 	}
+	s.meta = r.Meta
 	if r.Meta.Group != g {
 		return fmt.Errorf("group %d is out of place", r.Meta.Group)
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/tallyhoe/verdict/internal/core/kv"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/server"
 )
@@ -15,7 +16,11 @@ import (
 func Verify(in io.Reader) (Summary, error) {
 	s, err := newScanner(in)
 	for err == nil && s.next < s.Groups {
-		err = s.load()
+		var state *kv.State
+		state, err = s.load()
+		if err == nil {
+			state.Close()
+		}
 	}
 	return s.Summary, err
 }

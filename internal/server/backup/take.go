@@ -10,7 +10,6 @@ import (
 	"io/fs"
 	mathrand "math/rand/v2"
 	"os"
-	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -135,19 +134,8 @@ func create(path string, write func(*os.File) error) error {
 	if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
 		return cmp.Or(err, fmt.Errorf("%s exists; remove it, or choose another name", path))
 	}
-	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".partial-")
-	if err != nil {
-		return err
-	}
-	defer os.Remove(file.Name())
-	defer file.Close()
-	if err := write(file); err != nil {
-		return err
-	}
-	if err := file.Sync(); err != nil {
-		return err
-	}
-	return wholefile.Publish(file.Name(), path)
+	wholefile.Sweep(path)
+	return wholefile.Write(path, write)
 }
 
 // A taker copies groups into spools, for several goroutines at once.
@@ -156,6 +144,7 @@ type taker struct {
 	newSpool  func() (spool, error)
 	sources   *sources
 	tie       cluster.ReplicaID      // see [Header.Tie]
+	base      bool                   // of an archive
 	sealed    bool                   // the groups that serve are
 	cut       node.Tails             // empty if there is none
 	apart     atomic.Pointer[string] // see [Header.Apart]
@@ -206,7 +195,7 @@ func (t *taker) group(ctx context.Context, g server.GroupStatus, nodes []server.
 	untried := slices.DeleteFunc(slices.Clone(nodes), func(n server.NodeStatus) bool { return !slices.Contains(g.Voters, n.Name) })
 	for len(untried) > 0 {
 		i := t.sources.acquire(g, untried)
-		copied, err := t.copy(ctx, server.BackupRequest{Group: g.ID, At: at, Sealed: t.sealed}, untried[i])
+		copied, err := t.copy(ctx, server.BackupRequest{Group: g.ID, At: at, Sealed: t.sealed, Base: t.base}, untried[i])
 		t.sources.release(untried[i], err != nil)
 		if _, ours := errors.AsType[*fs.PathError](err); err == nil || ours || ctx.Err() != nil {
 			return copied, err
@@ -266,7 +255,7 @@ func (t *taker) copyTo(ctx context.Context, out io.Writer, req server.BackupRequ
 	if err != nil {
 		return err
 	}
-	w := snapshot.NewWriter(out, disk.SnapshotMeta{Group: req.Group, Replica: t.tie, Term: p.Term, Index: p.Index})
+	w := snapshot.NewWriter(out, disk.SnapshotMeta{Group: req.Group, Replica: t.tie, Term: p.Term, Index: p.Index, Members: p.Members})
 	for {
 		for _, chunk := range p.Chunks {
 			if err := w.Write(chunk); err != nil {

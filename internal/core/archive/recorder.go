@@ -1,0 +1,170 @@
+package archive
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+)
+
+// A Base is a copy of every group, each from an instant of its own.
+type Base struct {
+	Name  string            `json:"name"`
+	From  uint64            `json:"from"` // the first segment that may have an entry which the base lacks
+	Tie   cluster.ReplicaID `json:"tie"`  // the random number in its header
+	Level cluster.Level     `json:"level"`
+	Began time.Time         `json:"began"`
+}
+
+// A Cut is an instant to which an archive can be restored: from Base, with the segments from Base.From to To.
+type Cut struct {
+	Base  Base      `json:"base"`
+	To    uint64    `json:"to"`
+	Tails Tails     `json:"tails"`
+	Asked time.Time `json:"asked"` // it has every write that was acknowledged before this
+	Found time.Time `json:"found"` // and none that was sent after this
+}
+
+// A Head is the state of an archive after one of its segments.
+type Head struct {
+	Number uint64 `json:"number"` // of that segment; the first is 1
+	Tails  Tails  `json:"tails"`
+	Base   Base   `json:"base,omitzero"` // the latest, unless some group has had a gap since it was begun
+	Cut    Cut    `json:"cut,omitzero"`  // the latest
+}
+
+// maxOpenCuts bounds the cuts that wait while the entries are read too slowly to confirm them.
+const maxOpenCuts = 64
+
+// A Recorder gathers a cluster's entries and cuts into segments. Entries are read all the time, also
+// while a base is taken, since no log would keep them for that long.
+//
+// Invariants:
+//  1. Between two gaps, each of a group's runs begins where the one before has ended.
+//  2. A cut's base was finished before the cut was asked for, so no group's copy is beyond the cut.
+//  3. No group has had a gap between the beginning of that base and the cut's confirmation.
+type Recorder struct {
+	head    Head             // of the segment that is being gathered
+	sources []cluster.NodeID // by group; 0 if none is known
+	gaps    int
+	open    []Cut // not yet confirmed, oldest first
+	runs    []Run
+	bytes   int
+}
+
+// NewRecorder goes on after the segment with the given head, which is zero for a new archive.
+func NewRecorder(groups int, last Head) *Recorder {
+	r := &Recorder{head: last, sources: make([]cluster.NodeID, groups)}
+	r.head.Number++
+	r.head.Tails = Tails{}
+	maps.Copy(r.head.Tails, last.Tails)
+	return r
+}
+
+// A Mark is a recorder's state at the beginning of something that takes time.
+type Mark struct {
+	Head
+	gaps int
+}
+
+// Mark returns the present state.
+func (r *Recorder) Mark() Mark {
+	m := Mark{r.head, r.gaps}
+	m.Tails = maps.Clone(m.Tails)
+	return m
+}
+
+// Route takes the answers to a survey that was begun at m. It returns the groups that have lost entries, and so need a new base.
+func (r *Recorder) Route(m Mark, holdings []Holding) (gaps []cluster.GroupID) {
+	byGroup := map[cluster.GroupID][]Holding{}
+	for _, h := range holdings {
+		byGroup[h.Group] = append(byGroup[h.Group], h)
+	}
+	for g := range cluster.GroupID(len(r.sources)) {
+		source := chooseSource(m.Tails[g], byGroup[g])
+		switch {
+		case source.Follows:
+			r.sources[g] = source.Node
+		case source.Node != 0 && r.head.Tails[g] == m.Tails[g]: // otherwise the reading has gone on meanwhile
+			if m.Tails[g].Index != 0 {
+				gaps = append(gaps, g)
+			}
+			r.sources[g], r.head.Tails[g] = source.Node, source.Applied
+			r.head.Base, r.open = Base{}, nil
+			r.gaps++
+		}
+	}
+	return gaps
+}
+
+// Wanted returns the entries after which node should be read.
+func (r *Recorder) Wanted(node cluster.NodeID) Tails {
+	wanted := Tails{}
+	for g := range cluster.GroupID(len(r.sources)) {
+		if r.sources[g] == node {
+			wanted[g] = r.head.Tails[g]
+		}
+	}
+	return wanted
+}
+
+// Add takes the runs that are their groups' next. Any other was asked for before its group changed its source.
+func (r *Recorder) Add(runs []Run) {
+	for _, run := range runs {
+		if at, begun := r.head.Tails[run.Group]; begun && run.After == at && len(run.Data) > 0 {
+			r.runs, r.bytes = append(r.runs, run), r.bytes+len(run.Data)
+			r.head.Tails[run.Group] = run.Last
+		}
+	}
+	r.confirm()
+}
+
+// Offer takes the tails that leaders have given in an attempt at a cut, which was begun at m.
+func (r *Recorder) Offer(m Mark, tails Tails, asked, found time.Time) {
+	if m.Base.Name != "" && r.Unbroken(m) && len(tails) == len(r.sources) && len(r.open) < maxOpenCuts {
+		r.open = append(r.open, Cut{Base: m.Base, Tails: tails, Asked: asked, Found: found})
+		r.confirm()
+	}
+}
+
+func (r *Recorder) confirm() {
+	for len(r.open) > 0 {
+		holds, refuted := judge(r.open[0].Tails, r.head.Tails)
+		if !holds && !refuted {
+			return
+		}
+		if holds {
+			r.head.Cut = r.open[0]
+			r.head.Cut.To = r.head.Number
+		}
+		r.open = slices.Delete(r.open, 0, 1)
+	}
+}
+
+// Unbroken reports whether every group has been read without a gap since m.
+func (r *Recorder) Unbroken(m Mark) bool { return m.gaps == r.gaps && len(m.Tails) == len(r.sources) }
+
+// SetBase takes a finished base that was begun at m, and reports whether it is of use.
+func (r *Recorder) SetBase(m Mark, b Base) bool {
+	if !r.Unbroken(m) {
+		return false
+	}
+	r.head.Base = b
+	r.head.Base.From = m.Number
+	return true
+}
+
+// Bytes returns the size of the entries in the segment that is being gathered.
+func (r *Recorder) Bytes() int { return r.bytes }
+
+// HasCut reports whether that segment completes a cut.
+func (r *Recorder) HasCut() bool { return r.head.Cut.To == r.head.Number }
+
+// Seal ends the segment, and begins the next.
+func (r *Recorder) Seal() (Head, []Run) {
+	head, runs := r.Mark().Head, r.runs
+	r.head.Number++
+	r.runs, r.bytes = nil, 0
+	return head, runs
+}

@@ -1,0 +1,175 @@
+package archiver
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"regexp"
+	"slices"
+	"sort"
+	"strconv"
+	"time"
+)
+
+const (
+	segmentPrefix = "segment-"
+	basePrefix    = "base-"
+)
+
+// TimeFormat shows a cut's time exactly, so that it can be given back.
+const TimeFormat = "2006-01-02T15:04:05.000Z07:00"
+
+var (
+	segmentPattern = regexp.MustCompile(`^` + segmentPrefix + `(\d{12})$`)
+	basePattern    = regexp.MustCompile(`^` + basePrefix + `(\d{12})-\w+$`)
+)
+
+func segmentName(n uint64) string    { return fmt.Sprintf("%s%012d", segmentPrefix, n) }
+func newBaseName(from uint64) string { return fmt.Sprintf("%s%012d-%s", basePrefix, from, rand.Text()) }
+
+// A catalog is what a store has held at one time. It ignores files of other names.
+type catalog struct {
+	store    Store
+	segments []uint64          // in order
+	bases    map[string]uint64 // the first segment that each needs
+}
+
+func list(ctx context.Context, store Store) (*catalog, error) {
+	names, err := store.List(ctx)
+	c := &catalog{store: store, bases: map[string]uint64{}}
+	for _, name := range names {
+		if match := segmentPattern.FindStringSubmatch(name); match != nil {
+			n, _ := strconv.ParseUint(match[1], 10, 64)
+			c.segments = append(c.segments, n)
+		} else if match := basePattern.FindStringSubmatch(name); match != nil {
+			c.bases[name], _ = strconv.ParseUint(match[1], 10, 64)
+		}
+	}
+	slices.Sort(c.segments)
+	return c, err
+}
+
+func (c *catalog) last() uint64 { return c.segments[len(c.segments)-1] }
+
+func readFile(ctx context.Context, store Store, name string) ([]byte, error) {
+	file, err := store.Open(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return io.ReadAll(file)
+}
+
+// readSegment returns an error that names the file.
+func readSegment(ctx context.Context, store Store, n uint64) (s *segment, err error) {
+	file, err := readFile(ctx, store, segmentName(n))
+	if err == nil {
+		s, err = decodeSegment(file)
+	}
+	if err == nil && s.Number != n {
+		err = fmt.Errorf("it is a copy of %s", segmentName(s.Number))
+	}
+	return s, unusable(segmentName(n), err)
+}
+
+func unusable(name string, err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, fs.ErrNotExist):
+		return fmt.Errorf("%s is missing", name)
+	}
+	return fmt.Errorf("%s: %w", name, err)
+}
+
+// follows checks that s is the segment that was written after previous.
+func (s *segment) follows(previous *segment) error {
+	if previous == nil || bytes.Equal(s.Previous, previous.sum) {
+		return nil
+	}
+	return fmt.Errorf("%s was not written after %s: one of them is from another archive", segmentName(s.Number), segmentName(previous.Number))
+}
+
+var errNoCut = errors.New("the archive has no cut")
+
+// find returns a segment whose cut is the last that was found by until, or the last of all if that is zero.
+// It fails if a segment that cannot be read may have a better one.
+func (c *catalog) find(ctx context.Context, until time.Time) (*segment, error) {
+	if len(c.segments) == 0 {
+		return nil, fmt.Errorf("%w, nor any segment", errNoCut)
+	}
+	// Each segment repeats the latest cut, so one that cannot be read is no later than the next that can.
+	end := len(c.segments)
+	if !until.IsZero() {
+		end = sort.Search(end, func(i int) bool {
+			for _, n := range c.segments[i:] {
+				if s, err := readSegment(ctx, c.store, n); err == nil || ctx.Err() != nil {
+					return err != nil || s.Cut.Found.After(until)
+				}
+			}
+			return true
+		})
+	}
+	var found *segment
+	var doubt error
+	for ; end > 0 && found == nil && ctx.Err() == nil; end-- {
+		if s, err := readSegment(ctx, c.store, c.segments[end-1]); err == nil {
+			found = s
+		} else {
+			doubt = err
+		}
+	}
+	if found != nil && found.Number < c.last() && doubt == nil {
+		_, doubt = readSegment(ctx, c.store, found.Number+1)
+	}
+	switch none := found == nil || found.Cut.To == 0 || !until.IsZero() && found.Cut.Found.After(until); {
+	case ctx.Err() != nil:
+		return nil, ctx.Err()
+	case none && doubt != nil:
+		return nil, doubt
+	case none && until.IsZero():
+		return nil, fmt.Errorf("%w, since its first base was never finished", errNoCut)
+	case none:
+		return nil, fmt.Errorf("%w from before %s", errNoCut, until.Format(TimeFormat))
+	case doubt != nil && !found.Cut.Found.Equal(until):
+		return nil, fmt.Errorf("%w; for the last cut before it, give --until %s", doubt, found.Cut.Found.Format(TimeFormat))
+	}
+	return found, nil
+}
+
+// prune removes the bases and segments that are needed neither for a restore to since, nor to any later time.
+func prune(ctx context.Context, store Store, since time.Time) error {
+	c, err := list(ctx, store)
+	if err != nil {
+		return err
+	}
+	oldest, err := c.find(ctx, since)
+	if errors.Is(err, errNoCut) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	// Bases go first, so that every base that is left has its segments.
+	var needless []string
+	for _, name := range slices.Sorted(maps.Keys(c.bases)) {
+		if c.bases[name] < oldest.Cut.Base.From {
+			needless = append(needless, name)
+		}
+	}
+	for _, n := range c.segments {
+		if n < oldest.Cut.Base.From {
+			needless = append(needless, segmentName(n))
+		}
+	}
+	for _, name := range needless {
+		if err := store.Remove(ctx, name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}

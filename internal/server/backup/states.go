@@ -1,0 +1,72 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/tallyhoe/verdict/internal/core/disk"
+	"github.com/tallyhoe/verdict/internal/core/kv"
+	"github.com/tallyhoe/verdict/internal/core/machine"
+	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/server"
+	"github.com/tallyhoe/verdict/internal/storage/snapshot"
+)
+
+// This file has what an archive needs of the format: to take a base, to load it, and to make a backup of what it has replayed.
+
+// TakeBase is [TakeStream] without a cut, and with each group's members. It does not disturb another backup.
+func TakeBase(ctx context.Context, ask Ask, out io.Writer) (Header, error) {
+	var status server.Status
+	if err := ask(ctx, "", "status", nil, &status); err != nil {
+		return Header{}, err
+	}
+	h := headerOf(status)
+	h.Apart = "it is the base of an archive; restore the whole archive"
+	t := newTaker(ask, status, newMemorySpool)
+	t.tie, t.base = h.Tie, true
+	if err := writeHeader(out, h); err != nil {
+		return h, err
+	}
+	return h, copyGroups(ctx, out, h.Groups, copiesAtOnce, t.follow, func(int, int) {})
+}
+
+// Load reads all of a backup's groups into memory.
+func Load(in io.Reader) (h Header, groups []*machine.Machine, err error) {
+	s, err := newScanner(in)
+	for err == nil && s.next < s.Groups {
+		var state *kv.State
+		state, err = s.load()
+		groups = append(groups, &machine.Machine{KV: state, Members: s.meta.Members, Applied: message.EntryID{Term: s.meta.Term, Index: s.meta.Index}})
+	}
+	if err != nil {
+		return s.Header, nil, err
+	}
+	return s.Header, groups, nil
+}
+
+// Write makes a backup of groups, which h describes.
+func Write(out io.Writer, h Header, groups []*machine.Machine) error {
+	if err := writeHeader(out, h); err != nil {
+		return err
+	}
+	for _, m := range groups {
+		if err := writeState(out, m.SnapshotMeta(h.Tie), m.KV); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func writeState(out io.Writer, meta disk.SnapshotMeta, state *kv.State) error {
+	w, source := snapshot.NewWriter(out, meta), state.Snapshot()
+	var chunk []byte
+	for last := false; !last; {
+		chunk, last = source.Next(chunk[:0])
+		if err := w.Write(chunk); err != nil {
+			source.Close()
+			return fmt.Errorf("group %d: %w", meta.Group, err)
+		}
+	}
+	return w.Close()
+}

@@ -1,0 +1,58 @@
+# 245. A continuous backup
+
+**Problem.** A restore lost every sale since the last full backup, and a lost sale is a seat sold twice.
+Other stores restore to a point in one order of all writes. Verdict has 64 orders, and a cart needs them all at one instant ([guards-7](bugs/guards-7-a-restore-left-half-carts.md)).
+
+**Decision.** `verdict archive` reads each group's applied entries all the time, finds a *cut* each second, and stores both in numbered segments. A restore replays them on a *base* through `machine.Apply`, and then is an ordinary restore.
+[Package archive](../internal/core/archive) decides, and [package archiver](../internal/server/archiver/segment.go) has the format. A prototype of 230 lines came first; its figures are marked.
+
+## How to cut
+
+A cut must be closed: if it has a write B, it has every write A that was acknowledged or read before B was sent. Gateways carry that order from group to group, and no node sees it.
+
+| Option | Result |
+|---|---|
+| Whatever has arrived | Prototype: 78 to 393 torn carts in each restore, with half the groups one segment behind. With cuts, none in 12 restores of 2,900 to 5,100 carts. |
+| By group time | Prototype: even with one clock, 8 of 2,059 successive writes had an earlier time than the write before. |
+| Two rounds of reading commit indexes | The first round's writes depend only on writes within the second round. But the second has new writes with needs of their own, so neither is closed unless they are equal. |
+| Log ends, and then commit indexes | This is right if no commit index has passed its log end: a write that was proposed but not committed has been shown to nobody. But every busy group must commit nothing new for a round trip, so it needs luck 64 times over (argued, not run). |
+| Each leader's own clock, with a measured error | It needs no pause while commits take longer than twice the error. But safety would rest on the clocks' rates, and leaders in several regions would never qualify (argued). |
+| Only what carts need | That needs the cart's steps in the log's reader, and protects no protocol of a user's. |
+| Hold back commits, not proposals | The wait would overlap replication. But followers answer reads too, so it changes what Raft tells them. It is the next step if the pause proves too dear. |
+| **Pause proposals for a round trip** | **Chosen.** It is the backup's cut, without its snapshots. |
+
+**Why it is closed.** Each leader names its last entry c in a first round, and again in a second, which begins after all have answered. Take an instant t between the rounds. If no log has grown, each ended at c at t.
+Each leader then appends an entry, and the archiver accepts the cut only once it has *read* a committed entry after c in c's term. That entry was made after t.
+Had a later leader committed anything before t, every leader since would have its log, which lacks that entry, and the entry could never have committed. So at t nothing beyond c was committed, and all up to c is committed now.
+B in the cut was proposed before t. So A was committed before t, and is in the cut. The pause is no part of this: the simulator leaves it out of a third of its attempts.
+
+The backup confirms its cut by a write in each group. An empty entry needs no room for an outcome, and no third round.
+
+**What the pause may cost.** It ends with the second round, or after half an election timeout. It is never doubled, as a backup's is. The archiver waits nine times as long as the last pause before the next, so a starved cluster gets fewer cuts, and keeps nine tenths of its time.
+The survey before it returns as soon as every group has a leader, so a silent node does not add its timeout to each cut.
+
+**Dates.** A cut has two. It has all that was acknowledged before it was *asked* for, and nothing that was sent after it was *found*. `--until` goes by the second. The prototype used the first, and one restore to "before the mistake" had the mistake.
+
+## The rest
+
+| Question | Choice | Why not the other |
+|---|---|---|
+| Must a base be of one instant? | No. Any cut that is asked for after it will do. | A replica keeps one cut, so the archive's would displace a backup's. A base also has its own export at each node. |
+| When are entries read? | Ten times a second, also while a base is taken | A log may keep only 4 MiB, which a hot group fills in under a second. No log outlasts the copy of 20 GB. |
+| From whom? | The leader, or else any replica that has them | An idle follower hears of the confirming entry only with a heartbeat. |
+| What do replicas keep? | For each archive, the last stored index, for five minutes, within the log's old budget | One index for all would let one archive release another's entries. Nothing makes a write wait for the archive. |
+| What is a gap? | No replica that answers has the entry that was read last, and one is beyond it | So a trimmed log and a lossy recovery are one case. |
+| Two archivers | A segment is created only if its name is free. The loser stands by until the archive stops growing. | If it exited, a supervisor would have the two take turns, and no base might finish. The first segment is written twice, to find a store that ignores the condition. |
+| Where is the archive's state? | All of it in each segment's header | No file is ever replaced, and `--until` is a binary search. |
+| The last cut's age | Each survey carries it, and nodes keep it in memory | In the map it would be a placement write each second. The alert looks back a day, for nodes that have restarted. |
+| The fence | `restore` counts it from its own time, as before | Counted from the cut, it lets a lost ID apply twice (model-checked with the prototype). |
+| The S3 library | minio-go; the binary grew from 36.4 to 38.3 MB with all of this | Keys come only from the environment, so nothing asks a cloud's metadata address. Roles are not supported. |
+
+A base carries each group's members, since a change of members in the log is judged against them. A new level brings a new base, so that no release must replay every old level for ever.
+
+## Checks
+
+- The simulator's script `archive` drives the real recorder through storms, moves, restarts and lossy recoveries. It replays every cut, compares it with the reference log, and checks that some instant separates its entries from the rest. Three planted bugs aim at it.
+- `verdict chaos --archive` checks every cut against the history, restores one from under load and asks the fate of every recent write, and compares the last cut's keys with the cluster's.
+- `e2e/archive_test.go` destroys all nodes in mid-sale, and has the archiver's and the store's faults. TestABackupInMidSaleTearsNoCart now shares its buyers and its check with that, and demands the same.
+- `testdata/level-11` pins the format.
