@@ -26,36 +26,53 @@ func TestABackupInMidSaleTearsNoCart(t *testing.T) {
 	t.Parallel()
 	const groups = 16
 	o := operate(t, local.Config{Nodes: 3, Groups: groups, ElectionTimeout: time.Second})
-	gateway := dialClient(t, o.Cluster, client.Options{})
-	ctx, stop := context.WithCancel(t.Context())
-	var buyers sync.WaitGroup
-	var begun, sold atomic.Int64
-	cartOf := func(n int64) tornCart { return tornCart{name: fmt.Sprint("c", n)} }
-	for range 8 {
-		buyers.Go(func() {
-			for ctx.Err() == nil {
-				cart := cartOf(begun.Add(1) - 1)
-				first, pool, last := cart.keys()
-				gateway.Hold(ctx, first, cart.name, time.Hour)
-				gateway.ReserveWithin(ctx, pool, cart.name, 2, time.Hour, 2)
-				gateway.Hold(ctx, last, cart.name, time.Hour)
-				if state, _ := gateway.ConfirmCart(ctx, client.Cart{Name: cart.name, Seats: []string{first, last}, Units: map[string]int64{pool: 2}}); state == client.Sold {
-					sold.Add(1)
-				}
-			}
-		})
-	}
-	eventually(t, "the sale is under way", func() bool { return sold.Load() >= 8 })
+	sale := sellCarts(t, o.Cluster)
+	eventually(t, "the sale is under way", func() bool { return sale.sold.Load() >= 8 })
 	var path string
 	eventually(t, "a backup is of one instant", func() bool { // on a starved machine, the first may say that it is not
 		path = filepath.Join(t.TempDir(), "backup")
 		return !o.backupIsApart(path)
 	})
-	stop()
-	buyers.Wait()
+	sale.stop()
 	o.Close()
 
 	c := dial(t, operate(t, local.Config{Nodes: 1, Groups: groups, Backup: path}).Node("n1").Addr)
+	same(t, sale.wholeCarts(t, c) >= 8, true)
+}
+
+// A cartSale is buyers who confirm carts of two seats and a pool, as fast as they can.
+type cartSale struct {
+	begun, sold atomic.Int64
+	stop        func()
+}
+
+func cartOf(n int64) tornCart { return tornCart{name: fmt.Sprint("c", n)} }
+
+func sellCarts(t *testing.T, c *local.Cluster) *cartSale {
+	gateway := dialClient(t, c, client.Options{})
+	ctx, stop := context.WithCancel(t.Context())
+	var buyers sync.WaitGroup
+	s := &cartSale{stop: func() { stop(); buyers.Wait() }}
+	t.Cleanup(s.stop)
+	for range 8 {
+		buyers.Go(func() {
+			for ctx.Err() == nil {
+				cart := cartOf(s.begun.Add(1) - 1)
+				first, pool, last := cart.keys()
+				gateway.Hold(ctx, first, cart.name, time.Hour)
+				gateway.ReserveWithin(ctx, pool, cart.name, 2, time.Hour, 2)
+				gateway.Hold(ctx, last, cart.name, time.Hour)
+				if state, _ := gateway.ConfirmCart(ctx, client.Cart{Name: cart.name, Seats: []string{first, last}, Units: map[string]int64{pool: 2}}); state == client.Sold {
+					s.sold.Add(1)
+				}
+			}
+		})
+	}
+	return s
+}
+
+// wholeCarts ends the open carts of a restored cluster, checks that none is torn, and counts those that are sold.
+func (s *cartSale) wholeCarts(t *testing.T, c *conn) int {
 	var open [][]any
 	for i := range 16 {
 		list := fmt.Sprintf("{carts:%d}", i)
@@ -69,7 +86,7 @@ func TestABackupInMidSaleTearsNoCart(t *testing.T) {
 	}
 	endCarts(c, open)
 	whole := 0
-	for n := range begun.Load() {
+	for n := range s.begun.Load() {
 		cart := cartOf(n)
 		first, pool, last := cart.keys()
 		reads := [][]any{{"GET", first}, {"POOL", pool}, {"GET", last}}
@@ -80,7 +97,7 @@ func TestABackupInMidSaleTearsNoCart(t *testing.T) {
 			t.Errorf("cart %s has %s", cart.name, got)
 		}
 	}
-	same(t, whole >= 8, true)
+	return whole
 }
 
 // backupIsApart runs backup, and reports whether its status says that the file is whole, but of different instants.

@@ -45,6 +45,8 @@ type Config struct {
 	Check    check.Options
 	Progress io.Writer
 
+	Archive bool // keep one, and end by restoring it; see [archiveCheck]
+
 	UpgradeFrom string // an earlier release's binary to begin with; the faults then come twice, see [run.upgrade]
 }
 
@@ -57,6 +59,7 @@ type Result struct {
 	Faults   map[string]int `json:"faults"`
 	History  string         `json:"history"`
 	Report   *check.Report  `json:"report"`
+	Archive  *ArchiveResult `json:"archive,omitempty"`
 }
 
 // Run makes a run. The error says why it did not pass: a node ended by itself,
@@ -70,6 +73,9 @@ func Run(ctx context.Context, cfg Config) (*Result, error) {
 	}
 	if entries, _ := os.ReadDir(cfg.Cluster.Dir); len(entries) > 0 {
 		return nil, fmt.Errorf("%s is not empty; a run needs a cluster of its own", cfg.Cluster.Dir)
+	}
+	if cfg.Archive && cfg.UpgradeFrom != "" {
+		return nil, errors.New("an earlier release may have no archive; ask for one or for an upgrade")
 	}
 	deck, err := deckOf(cfg.Faults, cfg.Cluster.Nodes > replicas)
 	if err != nil {
@@ -85,6 +91,11 @@ func Run(ctx context.Context, cfg Config) (*Result, error) {
 	r.stop()
 	if err := r.history.Close(); err != nil {
 		return result, errors.Join(trouble, err)
+	}
+
+	if r.archive != nil && trouble == nil {
+		fmt.Fprintln(cfg.Progress, "restoring the archive")
+		trouble = r.archive.check(ctx, result)
 	}
 
 	fmt.Fprintln(cfg.Progress, "checking the history")
@@ -107,6 +118,7 @@ type run struct {
 	history *history.Writer
 	began   time.Time
 	members []history.Members // as last recorded
+	archive *archiveCheck     // or nil
 }
 
 func start(ctx context.Context, cfg Config) (_ *run, err error) {
@@ -153,6 +165,13 @@ func (r *run) drive(ctx context.Context, deck []fault, result *Result) error {
 	}
 	defer l.close()
 	r.began = time.Now()
+	if r.Archive {
+		r.archive, err = startArchive(ctx, r)
+		if err != nil {
+			return err
+		}
+		defer r.archive.stop()
+	}
 	result.Faults = map[string]int{}
 	injectFaults := func() error {
 		injected, err := r.injectFaults(ctx, deck, l)
@@ -170,10 +189,12 @@ func (r *run) drive(ctx context.Context, deck []fault, result *Result) error {
 	if err == nil {
 		r.logf("settling open requests, and reading every key back")
 		err = inTurn(
+			func() error { return r.archive.chooseCut(ctx) },
 			func() error { return l.settle(ctx) },
 			func() error { return r.movesDone(ctx) },
 			func() error { return r.noteMembers(ctx, names(r.cluster.Nodes())) },
 			func() error { return l.readBack(ctx) },
+			func() error { return r.archive.noteKeys(ctx, l.libraries[0]) },
 			r.allRunning,
 		)
 	}
@@ -190,6 +211,9 @@ func (r *Result) String() string {
 	var b strings.Builder
 	fmt.Fprintf(&b, "seed %d: %d operations answered in %.0f s, %.0f a second\n", r.Seed, r.Answered, r.Seconds, float64(r.Answered)/r.Seconds)
 	fmt.Fprintf(&b, "answers: %s\nfaults: %s\nhistory: %s\n", counts(r.Answers), counts(r.Faults), r.History)
+	if a := r.Archive; a != nil {
+		fmt.Fprintf(&b, "archive: %d cuts; restored with %d verdicts, %d lost IDs and %d keys\n", a.Cuts, a.Verdicts, a.Lost, a.Keys)
+	}
 	if r.Report != nil {
 		fmt.Fprintf(&b, "\n%v", r.Report)
 	}

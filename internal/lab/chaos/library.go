@@ -121,10 +121,10 @@ func (b *libraryBuyer) call(op *history.Op, do func(context.Context) client.Outc
 	op.Call = history.Now()
 	o := do(ctx)
 	op.Return, op.ID = history.Now(), history.ID(o.ID)
-	switch p := o.Position; {
+	switch {
 	case o.Status == client.Committed:
 		op.Answer, op.Result = history.Committed, writeResult(o)
-		op.Position = history.Position{Group: uint32(p.Group), Term: p.Term, Index: p.Index, Offset: uint32(p.Offset)}
+		op.Position = positionOf(o)
 	case o.Status == client.NotApplied:
 		op.Answer, op.Reason = history.NotApplied, o.Reason.String()
 	case o.Status == client.Open:
@@ -134,6 +134,11 @@ func (b *libraryBuyer) call(op *history.Op, do func(context.Context) client.Outc
 	}
 	b.record(op)
 	return o
+}
+
+func positionOf(o client.Outcome) history.Position {
+	p := o.Position
+	return history.Position{Group: uint32(p.Group), Term: p.Term, Index: p.Index, Offset: uint32(p.Offset)}
 }
 
 func writeResult(o client.Outcome) []history.Item {

@@ -1,0 +1,274 @@
+package e2e
+
+import (
+	"bufio"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tallyhoe/verdict/client"
+	"github.com/tallyhoe/verdict/internal/lab/chaos"
+	"github.com/tallyhoe/verdict/internal/lab/check"
+	"github.com/tallyhoe/verdict/internal/lab/local"
+	"github.com/tallyhoe/verdict/internal/lab/s3test"
+	"github.com/tallyhoe/verdict/internal/network/auth"
+	"github.com/tallyhoe/verdict/internal/network/certs"
+	"github.com/tallyhoe/verdict/internal/server"
+	"github.com/tallyhoe/verdict/internal/server/backup"
+)
+
+// An archiveProcess is a running 'verdict archive'.
+type archiveProcess struct {
+	t       *testing.T
+	logPath string
+	kill    func()
+
+	mu   sync.Mutex
+	last cutTimes
+}
+
+type cutTimes struct{ Asked, Found time.Time }
+
+func (o operator) archive(place string, flags ...string) *archiveProcess {
+	t := o.t.(*testing.T)
+	cmd, err := o.Command(t.Context(), "archive", append([]string{place, "--json", "--every", "200ms"}, flags...)...)
+	must(t, err)
+	log, err := os.CreateTemp(o.Config().Dir, "archive-*.log")
+	must(t, err)
+	defer log.Close()
+	cmd.Stderr = log
+	out, err := cmd.StdoutPipe()
+	must(t, err)
+	must(t, cmd.Start())
+	ended := make(chan struct{})
+	a := &archiveProcess{t: t, logPath: log.Name(), kill: func() { cmd.Process.Kill(); <-ended }}
+	t.Cleanup(a.kill)
+	go func() {
+		defer close(ended)
+		for lines := bufio.NewScanner(out); lines.Scan(); {
+			a.mu.Lock()
+			json.Unmarshal(lines.Bytes(), &a.last)
+			a.mu.Unlock()
+		}
+		cmd.Wait()
+	}()
+	return a
+}
+
+func (a *archiveProcess) lastCut() cutTimes {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.last
+}
+
+// catchUp waits for a stored cut that has every write so far.
+func (a *archiveProcess) catchUp() cutTimes {
+	a.t.Helper()
+	now := time.Now()
+	eventually(a.t, "a cut is stored", func() bool { return a.lastCut().Asked.After(now) })
+	return a.lastCut()
+}
+
+func (a *archiveProcess) logged(text string) bool {
+	return strings.Contains(textOf(a.t, a.logPath), text)
+}
+
+// restoreArchive ends the old cluster, and founds one node from place.
+func (o operator) restoreArchive(place string, flags ...string) *conn {
+	o.Close()
+	cfg := o.Config()
+	return dial(o.t, operate(o.t, local.Config{Nodes: 1, Groups: cfg.Groups, Env: cfg.Env, Backup: place, RestoreFlags: flags}).Node("n1").Addr)
+}
+
+func TestDestroyingEveryNodeInMidSaleTearsNoCart(t *testing.T) {
+	t.Parallel()
+	o, dir := operate(t, local.Config{Nodes: 3, Groups: 16, ElectionTimeout: time.Second}), t.TempDir()
+	sale := sellCarts(t, o.Cluster)
+	a := o.archive(dir)
+	a.catchUp()
+	o.Node("n1").Kill() // the only one that the archiver was told of
+	before := sale.sold.Load()
+	eventually(t, "the sale goes on", func() bool { return sale.sold.Load() >= before+8 })
+	sold := sale.sold.Load()
+	a.catchUp()
+	o.Close()
+	sale.stop()
+	a.kill()
+	if whole := sale.wholeCarts(t, o.restoreArchive(dir)); int64(whole) < sold {
+		t.Errorf("%d carts were sold before the cut, and %d are restored", sold, whole)
+	}
+}
+
+func TestARestoreUntilATimeUndoesAMistake(t *testing.T) {
+	t.Parallel()
+	untimed(t)
+	o, dir := operate(t, local.Config{}), filepath.Join(t.TempDir(), "new")
+	c, a := dial(t, o.Node("n1").Addr), o.archive(dir)
+	a.catchUp()
+	sale, cancelled, mistake := newID(), newID(), newID()
+	verdict := c.commit(sale, "SET", "seat", "ann")
+	refusal := c.decided("CANCEL", "seat", cancelled)
+	o.run("config", "set", "retention", "7m")
+	cut := a.catchUp()
+	eventually(t, "the cut's date is past", func() bool { return time.Now().After(cut.Found) })
+	until := time.Now()
+	c.commit(mistake, "DEL", "seat")
+	a.catchUp()
+	a.catchUp() // whose survey has told every node of the one before
+	same(t, strings.Contains(string(o.statusText()), "archive: the last cut is "), true)
+	a.kill()
+	same(t, strings.Contains(string(o.run("archive", "--verify", dir)), "is whole"), true)
+	o.refuses("no cut from before", "restore", dir, "--nodes", "127.0.0.1:1", "--until", "2020-01-01T00:00:00Z")
+	o.refuses("a zone", "restore", dir, "--nodes", "127.0.0.1:1", "--until", "2020-01-01 10:00")
+
+	restored := o.restoreArchive(dir, "--until", until.Format(time.RFC3339Nano))
+	same(t, restored.served("GET", "seat"), "ann")
+	same(t, fmt.Sprint(restored.decided("REQ", sale, "SET", "seat", "ann")), fmt.Sprint(verdict))
+	same(t, fmt.Sprint(restored.decided("REQ", cancelled, "SET", "seat", "bob")), fmt.Sprint(refusal))
+	same(t, isError(restored.decided("REQ", mistake, "DEL", "seat"), "EXPIRED"), true)
+	same(t, isError(restored.decided("CANCEL", "seat", mistake), "EXPIRED"), true)
+	var status server.Status
+	must(t, json.Unmarshal(fmt.Append(nil, restored.do("VERDICT", "status")), &status))
+	same(t, status.Settings.Retention, 7*time.Minute)
+}
+
+func TestAnArchiveGoesOnThroughItsCrashAMoveAndASecondArchiver(t *testing.T) {
+	t.Parallel()
+	o, dir := operate(t, local.Config{Nodes: 4, Replicas: 3, Groups: 2, ElectionTimeout: time.Second}), t.TempDir()
+	c := dial(t, o.Node("n1").Addr)
+	count := func() { c.commit(newID(), "INCR", keyIn(o.Cluster, 0)) }
+	a := o.archive(dir)
+	a.catchUp()
+	count()
+	a.kill()
+	count()
+	pair := []*archiveProcess{o.archive(dir), o.archive(dir)}
+	standsBy := func(a *archiveProcess) bool { return a.logged("standing by") }
+	eventually(t, "one archiver stands by", func() bool { return slices.ContainsFunc(pair, standsBy) })
+	waiting := slices.IndexFunc(pair, standsBy)
+	pair[1-waiting].kill()
+
+	voters := o.status().Groups[0].Voters
+	spare := slices.IndexFunc(o.Nodes(), func(n *local.Node) bool { return !slices.Contains(voters, n.Name) })
+	o.run("move", "--group", "0", "--from", voters[0], "--to", o.Nodes()[spare].Name)
+	count()
+	pair[waiting].catchUp()
+	pair[waiting].kill()
+	o.run("archive", "--verify", dir)
+	same(t, o.restoreArchive(dir).served("GET", keyIn(o.Cluster, 0)), "3")
+}
+
+func TestAnArchiveTakesANewBaseWhenEntriesAreGone(t *testing.T) {
+	t.Parallel()
+	untimed(t)
+	o, dir := operate(t, local.Config{Nodes: 1, Groups: 2}), t.TempDir()
+	a := o.archive(dir)
+	a.catchUp()
+	a.kill()
+	c, large := dial(t, o.Node("n1").Addr), strings.Repeat("x", 512<<10)
+	for i := range 40 { // several times the log's budget
+		c.store("seat", fmt.Sprint(i, large))
+	}
+	c.store("seat", "ann")
+	a = o.archive(dir)
+	a.catchUp()
+	a.kill()
+	same(t, a.logged("no replica has the next entries"), true)
+	o.run("archive", "--verify", dir)
+	same(t, o.restoreArchive(dir).served("GET", "seat"), "ann")
+	operate(t, local.Config{Nodes: 1, Groups: 2}).refuses("a place of its own", "archive", dir)
+}
+
+func TestAnArchiveOutlastsItsStoreAndPrunes(t *testing.T) {
+	t.Parallel()
+	untimed(t)
+	o, dir := operate(t, local.Config{Nodes: 1, Groups: 2}), filepath.Join(t.TempDir(), "archive")
+	a := o.archive(dir, "--base-every", "500ms", "--keep", "1s")
+	a.catchUp()
+	must(t, os.Rename(dir, dir+".away"))
+	eventually(t, "the archiver notices", func() bool { return a.logged("storing a segment fails") })
+	dial(t, o.Node("n1").Addr).store("seat", "ann")
+	must(t, os.Rename(dir+".away", dir))
+	a.catchUp()
+	eventually(t, "the first segment is pruned", func() bool {
+		_, err := os.Stat(filepath.Join(dir, "segment-000000000001"))
+		return os.IsNotExist(err)
+	})
+	a.kill()
+	o.run("archive", "--verify", dir)
+	same(t, o.restoreArchive(dir).served("GET", "seat"), "ann")
+}
+
+func TestAnArchiveDoesNotDisturbABackup(t *testing.T) {
+	t.Parallel()
+	untimed(t)
+	o := operate(t, local.Config{Nodes: 1, Groups: 2})
+	h, counters := countersBackedUp(o, func(backup.Ask) { o.archive(t.TempDir()).catchUp() })
+	same(t, h.Apart, "")
+	same(t, counters, "11")
+}
+
+func TestAnArchiveOfASecureClusterNeedsAnAdmin(t *testing.T) {
+	t.Parallel()
+	untimed(t)
+	o, dir := operate(t, local.Config{Secure: true}), t.TempDir()
+	o.run("set", "seat", "ann")
+	a := o.archive(dir)
+	a.catchUp()
+	a.kill()
+	access := o.Access(auth.Writer)
+	trust, err := certs.Trust(access.TLSCA)
+	must(t, err)
+	secret, err := auth.ReadSecret(access.SecretFile)
+	must(t, err)
+	for _, verb := range []string{"archive-cut", "archive-read"} {
+		_, err := client.Admin(bounded(t), o.Node("n1").Addr, client.Options{TLS: trust, Username: access.User, Password: secret}, verb, nil)
+		if err == nil || !strings.Contains(err.Error(), "NOPERM") {
+			t.Errorf("a writer's %s got %v", verb, err)
+		}
+	}
+	same(t, o.restoreArchive(dir).served("GET", "seat"), "ann")
+}
+
+func TestChaosEndsWithARestoreOfItsArchive(t *testing.T) {
+	heavy(t)
+	dir := t.TempDir()
+	t.Cleanup(func() { reviewLogs(t, dir) })
+	result, err := chaos.Run(t.Context(), chaos.Config{
+		Cluster:  local.Config{Dir: dir, Binary: binary(t), Nodes: 6, Groups: 4, Env: []string{"GORACE=atexit_sleep_ms=0"}},
+		Seed:     2,
+		Rate:     1000,
+		Faults:   []string{"kill-all", "pause", "split", "move"},
+		Archive:  true,
+		MaxDisk:  2 << 30,
+		Check:    check.Options{Skip: []check.Check{check.Prompt}},
+		Progress: t.Output(),
+	})
+	if result != nil {
+		t.Log(result)
+	}
+	must(t, err)
+}
+
+func TestAnArchiveInABucket(t *testing.T) {
+	t.Parallel()
+	untimed(t)
+	cfg, place := local.Config{Nodes: 1, Groups: 2}, "s3://"+s3test.Bucket+"/sale"
+	for name, value := range s3test.Start(t) {
+		cfg.Env = append(cfg.Env, name+"="+value)
+	}
+	o := operate(t, cfg)
+	a := o.archive(place)
+	a.catchUp()
+	dial(t, o.Node("n1").Addr).store("seat", "ann")
+	a.catchUp()
+	a.kill()
+	o.run("archive", "--verify", place)
+	same(t, o.restoreArchive(place).served("GET", "seat"), "ann")
+}
