@@ -118,6 +118,14 @@ groups:
           summary: "The last whole backup is over 26 hours old. See why 'verdict backup' fails."
           runbook: docs/monitoring.md#verdictbackupisold
 
+      # A node that has restarted since the last cut says +Inf. An archive that is stopped on purpose alerts for a day.
+      - alert: VerdictArchiveIsBehind
+        expr: min(verdict_archive_age_seconds) > 60 and min(min_over_time(verdict_archive_age_seconds[1d])) <= 60
+        labels: {severity: ticket}
+        annotations:
+          summary: "The archive's last cut is over a minute old, so a disaster would lose the writes since."
+          runbook: docs/monitoring.md#verdictarchiveisbehind
+
       - alert: VerdictNoBackup
         expr: min(verdict_backup_age_seconds) == +Inf
         for: 26h

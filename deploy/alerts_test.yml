@@ -89,6 +89,16 @@ tests:
       - {expr: 'count(ALERTS{alertname="VerdictBackupIsOld"})', eval_time: 2m, exp_samples: []}
       - {expr: 'count(ALERTS{alertname="VerdictBackupIsOld"})', eval_time: 6m, exp_samples: [{labels: '{}', value: 1}]}
 
+  - name: an archive that stops is noticed, also after every node has restarted
+    interval: 1m
+    input_series:
+      - {series: 'verdict_archive_age_seconds{instance="n1"}', values: +Inf +Inf 1 1 61 121 +Inf +Inf}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="VerdictArchiveIsBehind"})', eval_time: 1m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="VerdictArchiveIsBehind"})', eval_time: 3m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="VerdictArchiveIsBehind"})', eval_time: 5m, exp_samples: [{labels: '{}', value: 1}]}
+      - {expr: 'count(ALERTS{alertname="VerdictArchiveIsBehind"})', eval_time: 7m, exp_samples: [{labels: '{}', value: 1}]}
+
   - name: a cluster that has never been backed up gets a ticket after a day
     interval: 1m
     input_series:

@@ -139,7 +139,7 @@ func (p pods) awaitReady(pod string, c container) {
 func TestTheChartsCommandsMakeACluster(t *testing.T) {
 	heavy(t)
 	renderChart(t, "image=verdict") // one set, with no zone
-	chart := renderChart(t, "image=verdict,zones={a,b,c},nodesPerZone=1,init.groups=4,backup.claim=backups,gateway.image=shop")
+	chart := renderChart(t, "image=verdict,zones={a,b,c},nodesPerZone=1,init.groups=4,backup.claim=backups,archive.place=/backups/archive,archive.claim=backups,gateway.image=shop")
 	subnet := fmt.Sprintf("127.%d.%d.", 128+rand.N(100), rand.N(256))
 	p := pods{t, t.TempDir(), map[string]string{"gateway": subnet + "100"}}
 	t.Cleanup(func() { reviewLogs(t, p.dir) })
@@ -178,7 +178,7 @@ func TestTheChartsCommandsMakeACluster(t *testing.T) {
 	awaitNodes()
 	runJob("init", initJob, "cluster sale-shop is founded already")
 
-	gateway := chart["Deployment"][0].Spec.Template
+	gateway := chart["Deployment"][1].Spec.Template
 	p.start("gateway", gateway, gateway.Spec.Sidecars[0])
 	shop := redis.NewClient(&redis.Options{Addr: p.ips["gateway"] + ":6379"})
 	defer shop.Close()
@@ -195,6 +195,11 @@ func TestTheChartsCommandsMakeACluster(t *testing.T) {
 		t.Fatalf("the seat has %q, %v", seat, err)
 	}
 	runJob("backup-1", chart["CronJob"][0].Spec.JobTemplate.Spec.Template, "is whole: 4 groups")
+	archive := chart["Deployment"][0].Spec.Template
+	p.start("archive", archive, archive.Spec.Containers[0])
+	eventually(t, "the archive has a cut", func() bool {
+		return exec.Command(binary(t), "archive", "--verify", filepath.Join(p.dir, "archive")).Run() == nil
+	})
 
 	other := p.command("init", initJob, initJob.Spec.Containers[0])
 	other.Args = append(other.Args, "--cluster=another")

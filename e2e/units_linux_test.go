@@ -44,6 +44,11 @@ func TestBusyProcessesLiveUnderTheirUnits(t *testing.T) {
 	floodUntilSnapshots(t, c)
 	must(t, c.WaitReady(bounded(t)))
 	must(t, background(t, strict, "backup", filepath.Join(dir, "backup"), "--addr", soft.Addr).Wait())
+	archive := filepath.Join(dir, "archive")
+	archiver := background(t, readUnit(t, "verdict-archive.service").wrap(t, dir, true), "archive", archive, "--addr", soft.Addr)
+	eventually(t, "the archive has a cut", func() bool { return exec.Command(binary(t), "archive", "--verify", archive).Run() == nil })
+	must(t, archiver.Process.Signal(syscall.SIGTERM))
+	must(t, archiver.Wait())
 	for _, n := range c.Nodes() {
 		must(t, n.Stop(bounded(t)))
 		must(t, n.Start())

@@ -37,6 +37,14 @@ backup:
   claim: ""
   schedule: "0 * * * *"
 
+# With a place, a Deployment of 'verdict archive'. That is s3://BUCKET/PREFIX, with a secret that has the AWS_
+# variables, or else /backups/NAME, on a claim that you make.
+archive:
+  place: ""
+  secret: ""
+  claim: ""
+  flags: []
+
 # With an image, a Deployment of your gateway, which finds a proxy at 127.0.0.1:6379.
 gateway:
   image: ""

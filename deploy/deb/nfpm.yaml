@@ -11,6 +11,7 @@ contents:
   - {src: "${BINARY}", dst: /usr/bin/verdict, expand: true}
   - {src: deploy/verdict.service, dst: /usr/lib/systemd/system/verdict.service}
   - {src: deploy/verdict-proxy.service, dst: /usr/lib/systemd/system/verdict-proxy.service}
+  - {src: deploy/verdict-archive.service, dst: /usr/lib/systemd/system/verdict-archive.service}
   - {src: deploy/verdict.toml, dst: /etc/verdict/verdict.toml, type: config|noreplace}
   - {src: deploy/alerts.yml, dst: /usr/share/verdict/alerts.yml}
   - {src: deploy/dashboard.json, dst: /usr/share/verdict/dashboard.json}
