@@ -45,8 +45,7 @@ func (f Folder) Prepare() error {
 	if err := os.Mkdir(string(f), 0o700); err != nil && !os.IsExist(err) {
 		return err
 	}
-	wholefile.Sweep(f.path(basePrefix))
-	wholefile.Sweep(f.path(segmentPrefix))
+	wholefile.Sweep(string(f))
 	return nil
 }
 

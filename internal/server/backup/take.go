@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	mathrand "math/rand/v2"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -134,7 +135,7 @@ func create(path string, write func(*os.File) error) error {
 	if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
 		return cmp.Or(err, fmt.Errorf("%s exists; remove it, or choose another name", path))
 	}
-	wholefile.Sweep(path)
+	wholefile.Sweep(filepath.Dir(path))
 	return wholefile.Write(path, write)
 }
 

@@ -10,7 +10,6 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -24,7 +23,7 @@ func Create(path string, mode fs.FileMode, content []byte) error {
 	})
 }
 
-const partial = ".partial-"
+const partial = ".partial-verdict-"
 
 // Write is [Create] for content that fill writes. If the process is killed, it leaves a file for [Sweep].
 func Write(path string, fill func(*os.File) error) error {
@@ -46,15 +45,14 @@ func Write(path string, fill func(*os.File) error) error {
 	return Publish(file.Name(), path)
 }
 
-// Sweep removes the unfinished files of killed processes, for all paths that begin with prefix. A running [Write] has locked its own.
-func Sweep(prefix string) {
-	dir, begin := filepath.Split(prefix)
-	entries, _ := os.ReadDir(filepath.Join(dir, "."))
+// Sweep removes the unfinished files of killed processes from dir. A running [Write] has locked its own.
+func Sweep(dir string) {
+	entries, _ := os.ReadDir(dir)
 	for _, e := range entries {
-		if !e.Type().IsRegular() || !strings.HasPrefix(e.Name(), begin) || !partialName.MatchString(e.Name()) {
+		if !e.Type().IsRegular() || !partialName.MatchString(e.Name()) {
 			continue
 		}
-		if file, err := os.Open(dir + e.Name()); err == nil {
+		if file, err := os.Open(filepath.Join(dir, e.Name())); err == nil {
 			if TryLock(file) == nil {
 				os.Remove(file.Name())
 			}
