@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/client"
+	"github.com/tallyhoe/verdict/internal/core/archive"
 	"github.com/tallyhoe/verdict/internal/lab/chaos"
 	"github.com/tallyhoe/verdict/internal/lab/check"
 	"github.com/tallyhoe/verdict/internal/lab/local"
@@ -30,10 +31,8 @@ type archiveProcess struct {
 	kill    func()
 
 	mu   sync.Mutex
-	last cutTimes
+	last archive.Cut
 }
-
-type cutTimes struct{ Asked, Found time.Time }
 
 func (o operator) archive(place string, flags ...string) *archiveProcess {
 	t := o.t.(*testing.T)
@@ -52,8 +51,10 @@ func (o operator) archive(place string, flags ...string) *archiveProcess {
 	go func() {
 		defer close(ended)
 		for lines := bufio.NewScanner(out); lines.Scan(); {
+			var cut archive.Cut
+			json.Unmarshal(lines.Bytes(), &cut)
 			a.mu.Lock()
-			json.Unmarshal(lines.Bytes(), &a.last)
+			a.last = cut
 			a.mu.Unlock()
 		}
 		cmd.Wait()
@@ -61,17 +62,17 @@ func (o operator) archive(place string, flags ...string) *archiveProcess {
 	return a
 }
 
-func (a *archiveProcess) lastCut() cutTimes {
+func (a *archiveProcess) lastCut() archive.Cut {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	return a.last
 }
 
 // catchUp waits for a stored cut that has every write so far.
-func (a *archiveProcess) catchUp() cutTimes {
+func (a *archiveProcess) catchUp() archive.Cut {
 	a.t.Helper()
 	now := time.Now()
-	eventually(a.t, "a cut is stored", func() bool { return a.lastCut().Asked.After(now) })
+	eventually(a.t, "a cut is stored", func() bool { return a.lastCut().Asked > now.UnixMilli() })
 	return a.lastCut()
 }
 
@@ -116,7 +117,7 @@ func TestARestoreUntilATimeUndoesAMistake(t *testing.T) {
 	refusal := c.decided("CANCEL", "seat", cancelled)
 	o.run("config", "set", "retention", "7m")
 	cut := a.catchUp()
-	eventually(t, "the cut's date is past", func() bool { return time.Now().After(cut.Found) })
+	eventually(t, "the cut's date is past", func() bool { return time.Now().UnixMilli() > cut.Found })
 	until := time.Now()
 	c.commit(mistake, "DEL", "seat")
 	a.catchUp()

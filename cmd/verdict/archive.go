@@ -78,7 +78,7 @@ func verifyArchive(cmd *cobra.Command, store archiver.Store, place string, asJSO
 		})
 	}
 	fmt.Fprintf(cmd.OutOrStdout(), "%s is whole: cluster %s, with cuts from %s to %s; the last took %d writes and %v to replay\n", place, last.Header.Cluster,
-		oldest.Found.Format(archiver.TimeFormat), last.Cut.Found.Format(archiver.TimeFormat), last.Writes, took.Round(time.Millisecond))
+		archiver.FormatTime(oldest.Found), archiver.FormatTime(last.Cut.Found), last.Writes, took.Round(time.Millisecond))
 	return nil
 }
 

@@ -3,7 +3,6 @@ package archive
 import (
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
@@ -14,16 +13,16 @@ type Base struct {
 	From  uint64            `json:"from"` // the first segment that may have an entry which the base lacks
 	Tie   cluster.ReplicaID `json:"tie"`  // the random number in its header
 	Level cluster.Level     `json:"level"`
-	Began time.Time         `json:"began"`
+	Began int64             `json:"began_ms"` // since 1970, by the archiver's clock, as all times here
 }
 
 // A Cut is an instant to which an archive can be restored: from Base, with the segments from Base.From to To.
 type Cut struct {
-	Base  Base      `json:"base"`
-	To    uint64    `json:"to"`
-	Tails Tails     `json:"tails"`
-	Asked time.Time `json:"asked"` // it has every write that was acknowledged before this
-	Found time.Time `json:"found"` // and none that was sent after this
+	Base  Base   `json:"base"`
+	To    uint64 `json:"to"`
+	Tails Tails  `json:"tails"`
+	Asked int64  `json:"asked_ms"` // it has every write that was acknowledged before this
+	Found int64  `json:"found_ms"` // and none that was sent after this
 }
 
 // A Head is the state of an archive after one of its segments.
@@ -121,7 +120,7 @@ func (r *Recorder) Add(runs []Run) {
 }
 
 // Offer takes the tails that leaders have given in an attempt at a cut, which was begun at m.
-func (r *Recorder) Offer(m Mark, tails Tails, asked, found time.Time) {
+func (r *Recorder) Offer(m Mark, tails Tails, asked, found int64) {
 	if m.Base.Name != "" && r.Unbroken(m) && len(tails) == len(r.sources) && len(r.open) < maxOpenCuts {
 		r.open = append(r.open, Cut{Base: m.Base, Tails: tails, Asked: asked, Found: found})
 		r.confirm()

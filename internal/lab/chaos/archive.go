@@ -20,6 +20,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/lab/history"
 	"github.com/tallyhoe/verdict/internal/lab/local"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/server/archiver"
 	"github.com/tallyhoe/verdict/internal/sys/sleep"
 )
 
@@ -98,7 +99,7 @@ func (a *archiveCheck) nextCut(ctx context.Context) (archive.Cut, error) {
 		a.mu.Lock()
 		cuts := a.cuts
 		a.mu.Unlock()
-		if len(cuts) > 0 && cuts[len(cuts)-1].Asked.After(began) {
+		if len(cuts) > 0 && cuts[len(cuts)-1].Asked > began.UnixMilli() {
 			return cuts[len(cuts)-1], nil
 		}
 	}
@@ -154,7 +155,7 @@ func (a *archiveCheck) check(ctx context.Context, result *Result) error {
 		return err
 	}
 	// The longer retention keeps the restored cluster from forgetting, however long the run took to end.
-	err = a.restored(ctx, []string{"--until", a.underLoad.Found.Format(time.RFC3339Nano), "--retention", "1h"}, func(c *client.Client) error {
+	err = a.restored(ctx, []string{"--until", archiver.FormatTime(a.underLoad.Found), "--retention", "1h"}, func(c *client.Client) error {
 		return a.checkVerdicts(ctx, c, recent, result.Archive)
 	})
 	if err != nil {
@@ -182,11 +183,11 @@ func (a *archiveCheck) checkCuts() (map[history.ID]history.Position, error) {
 			if op.Answer != history.Committed || op.Position.Index == 0 {
 				continue
 			}
-			next := sort.Search(len(a.cuts), func(i int) bool { return history.At(a.cuts[i].Asked) > op.Return })
+			next := sort.Search(len(a.cuts), func(i int) bool { return history.At(time.UnixMilli(a.cuts[i].Asked)) > op.Return })
 			if next < len(a.cuts) && !has(a.cuts[next], op.Position) {
-				broken = fmt.Errorf("the archive's cut of %v lacks %v", a.cuts[next].Asked, op)
+				broken = fmt.Errorf("the archive's cut of %v lacks %v", archiver.FormatTime(a.cuts[next].Asked), op)
 			}
-			if time.UnixMilli(client.ID(op.ID).Time()).Sub(a.underLoad.Asked).Abs() < retention/6 {
+			if time.UnixMilli(client.ID(op.ID).Time()).Sub(time.UnixMilli(a.underLoad.Asked)).Abs() < retention/6 {
 				recent[op.ID] = op.Position
 			}
 		}

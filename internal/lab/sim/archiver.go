@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	archiving "github.com/tallyhoe/verdict/internal/core/archive"
 	"github.com/tallyhoe/verdict/internal/core/host"
@@ -26,8 +27,8 @@ func (s *sim) playArchive() {
 	a.tryCut()
 	a.tick()
 	s.playSpells(s.storm, s.storm, s.interruptedSwap, s.targetedDiskLoss)
-	now := s.wall()
-	s.await("a cut in the archive", func() bool { return a.head.Cut.Asked.After(now) })
+	now := s.now.Milliseconds()
+	s.await("a cut in the archive", func() bool { return a.head.Cut.Asked > now })
 }
 
 // An archiver drives the production recorder, as package archiver does. Its calls reach every running node,
@@ -78,7 +79,7 @@ func (a *archiver) callAll(nodes []*node, f func(cluster.GroupID, *replica.Repli
 }
 
 func (a *archiver) tryCut() {
-	s, recorder, mark, asked := a.s, a.recorder, a.recorder.Mark(), a.s.wall()
+	s, recorder, mark, asked := a.s, a.recorder, a.recorder.Mark(), a.s.now.Milliseconds()
 	again := func() { s.after(s.upTo(2*timeout)+timeout/2, a.tryCut) }
 	var holdings []archiving.Holding
 	survey := archiving.Survey{Stored: a.head.Tails, Read: mark.Tails}
@@ -107,7 +108,7 @@ func (a *archiver) tryCut() {
 			a.callAll(leaders, func(g cluster.GroupID, r *replica.Replica) {
 				second = append(second, archiving.Tails{g: r.EndCut()})
 			}, func() {
-				recorder.Offer(mark, archiving.Unmoved(len(s.groups), first, second), asked, s.wall())
+				recorder.Offer(mark, archiving.Unmoved(len(s.groups), first, second), asked, s.now.Milliseconds()+1)
 				again()
 			})
 		})
@@ -198,7 +199,7 @@ func (a *archiver) checkState(cut archiving.Cut) {
 
 // checkInstant checks that, at some time between the cut's two dates, all of its entries were proposed and no later one was committed.
 func (a *archiver) checkInstant(cut archiving.Cut) {
-	from, to := cut.Asked.Sub(startTime), cut.Found.Sub(startTime)
+	from, to := time.Duration(cut.Asked)*time.Millisecond, time.Duration(cut.Found)*time.Millisecond
 	for _, g := range slices.Sorted(maps.Keys(cut.Tails)) {
 		truth, at := a.s.groups[g], cut.Tails[g]
 		from, to = max(from, truth.proposed[at].at), min(to, truth.committed[at.Index+1].at)

@@ -45,7 +45,7 @@ func made(t *testing.T) Folder {
 		}
 		run := archive.NewRun(0, after, []*raftpb.Entry{{Term: new(uint64(1)), Index: new(n + 1)}})
 		s.Number, s.Previous, s.Tails, s.runs = n, s.sum, archive.Tails{0: run.Last}, []archive.Run{run}
-		s.Cut = archive.Cut{Base: s.Base, To: n, Tails: s.Tails, Found: second(int(n))}
+		s.Cut = archive.Cut{Base: s.Base, To: n, Tails: s.Tails, Found: second(int(n)).UnixMilli()}
 		file, err := s.encode()
 		must(t, err)
 		must(t, store.Create(t.Context(), segmentName(n), bytes.NewReader(file), int64(len(file))))

@@ -21,8 +21,10 @@ const (
 	basePrefix    = "base-"
 )
 
-// TimeFormat shows a cut's time exactly, so that it can be given back.
-const TimeFormat = "2006-01-02T15:04:05.000Z07:00"
+// FormatTime shows a cut's time exactly, so that it can be given back.
+func FormatTime(millis int64) string {
+	return time.UnixMilli(millis).UTC().Format("2006-01-02T15:04:05.000Z07:00")
+}
 
 var (
 	segmentPattern = regexp.MustCompile(`^` + segmentPrefix + `(\d{12})$`)
@@ -109,7 +111,7 @@ func (c *catalog) find(ctx context.Context, until time.Time) (*segment, error) {
 		end = sort.Search(end, func(i int) bool {
 			for _, n := range c.segments[i:] {
 				if s, err := readSegment(ctx, c.store, n); err == nil || ctx.Err() != nil {
-					return err != nil || s.Cut.Found.After(until)
+					return err != nil || s.Cut.Found > until.UnixMilli()
 				}
 			}
 			return true
@@ -127,7 +129,7 @@ func (c *catalog) find(ctx context.Context, until time.Time) (*segment, error) {
 	if found != nil && found.Number < c.last() && doubt == nil {
 		_, doubt = readSegment(ctx, c.store, found.Number+1)
 	}
-	switch none := found == nil || found.Cut.To == 0 || !until.IsZero() && found.Cut.Found.After(until); {
+	switch none := found == nil || found.Cut.To == 0 || !until.IsZero() && found.Cut.Found > until.UnixMilli(); {
 	case ctx.Err() != nil:
 		return nil, ctx.Err()
 	case none && doubt != nil:
@@ -135,9 +137,9 @@ func (c *catalog) find(ctx context.Context, until time.Time) (*segment, error) {
 	case none && until.IsZero():
 		return nil, fmt.Errorf("%w, since its first base was never finished", errNoCut)
 	case none:
-		return nil, fmt.Errorf("%w from before %s", errNoCut, until.Format(TimeFormat))
-	case doubt != nil && !found.Cut.Found.Equal(until):
-		return nil, fmt.Errorf("%w; for the last cut before it, give --until %s", doubt, found.Cut.Found.Format(TimeFormat))
+		return nil, fmt.Errorf("%w from before %s", errNoCut, FormatTime(until.UnixMilli()))
+	case doubt != nil && found.Cut.Found != until.UnixMilli():
+		return nil, fmt.Errorf("%w; for the last cut before it, give --until %s", doubt, FormatTime(found.Cut.Found))
 	}
 	return found, nil
 }

@@ -48,7 +48,7 @@ func Replay(ctx context.Context, store Store, until time.Time) (*Replayed, error
 	if err := r.applySegments(ctx, store, last); err != nil {
 		return nil, err
 	}
-	r.Header.Began, r.Header.Settings, r.Header.Cut, r.Header.Apart = r.Cut.Asked, last.Settings, r.Cut.Tails, ""
+	r.Header.Began, r.Header.Settings, r.Header.Cut, r.Header.Apart = time.UnixMilli(r.Cut.Asked).UTC(), last.Settings, r.Cut.Tails, ""
 	return r, nil
 }
 

@@ -111,14 +111,14 @@ func (s *session) tryCut(ctx context.Context) (found server.ArchiveFindings, _ e
 		mark = r.Mark()
 		req.Survey, req.Cut = archive.Survey{Archive: s.stored.Archive, Stored: s.stored.Tails, Read: mark.Tails}, mark.Base.Name != ""
 		if cut := s.stored.Cut; cut.To != 0 {
-			req.Age = time.Since(cut.Asked)
+			req.Age = since(cut.Asked)
 		}
 	})
-	asked := time.Now().UTC().Truncate(time.Millisecond)
+	asked := time.Now().UnixMilli()
 	if err := s.ask(ctx, "", "archive-cut", req, &found); err != nil {
 		return server.ArchiveFindings{}, err
 	}
-	answered := time.Now().UTC().Truncate(time.Millisecond).Add(time.Millisecond)
+	answered := time.Now().UnixMilli() + 1
 	s.nodes.learn(found.Addrs)
 	var gaps []cluster.GroupID
 	s.with(func(r *archive.Recorder) {
@@ -261,8 +261,8 @@ func (s *session) takeBases(ctx context.Context) {
 		var base archive.Base
 		s.with(func(r *archive.Recorder) {
 			mark = r.Mark()
-			if r.Unbroken(mark) && (mark.Base.Level < s.level || time.Since(mark.Base.Began) > s.BaseEvery) {
-				base = archive.Base{Name: newBaseName(mark.Number), Level: s.level, Began: time.Now().UTC()}
+			if r.Unbroken(mark) && (mark.Base.Level < s.level || since(mark.Base.Began) > s.BaseEvery) {
+				base = archive.Base{Name: newBaseName(mark.Number), Level: s.level, Began: time.Now().UnixMilli()}
 			}
 		})
 		if base.Name == "" {
@@ -271,7 +271,7 @@ func (s *session) takeBases(ctx context.Context) {
 		err := s.takeBase(ctx, mark, base)
 		failures.note(ctx, err)
 		if err != nil { // copying must not take all of the nodes' spare time
-			sleep.For(ctx, max(s.Every, min(time.Since(base.Began), time.Minute)))
+			sleep.For(ctx, max(s.Every, min(since(base.Began), time.Minute)))
 		}
 	}
 }
@@ -298,10 +298,12 @@ func (s *session) takeBase(ctx context.Context, mark archive.Mark, base archive.
 	if !useful {
 		return errors.Join(errors.New("entries were lost meanwhile"), s.Store.Remove(ctx, base.Name))
 	}
-	s.Logger.Info("took a base", "name", base.Name, "took", time.Since(base.Began).Round(time.Millisecond))
-	_ = s.ask(ctx, "", "backed-up", server.BackedUp{Cluster: s.cluster, Took: time.Since(base.Began)}, new(struct{})) // only a metric needs it
+	s.Logger.Info("took a base", "name", base.Name, "took", since(base.Began).Round(time.Millisecond))
+	_ = s.ask(ctx, "", "backed-up", server.BackedUp{Cluster: s.cluster, Took: since(base.Began)}, new(struct{})) // only a metric needs it
 	return nil
 }
+
+func since(millis int64) time.Duration { return time.Since(time.UnixMilli(millis)) }
 
 func (s *session) pruneOften(ctx context.Context) {
 	failures := trouble{Logger: s.Logger, what: "pruning"}
