@@ -114,6 +114,8 @@ func TestARestoreUntilATimeUndoesAMistake(t *testing.T) {
 	a.catchUp()
 	sale, cancelled, mistake := newID(), newID(), newID()
 	verdict := c.commit(sale, "SET", "seat", "ann")
+	c.commit(newID(), "HSET", "order", "row", "A", "price", "40")
+	c.commit(newID(), "HDEL", "order", "row")
 	refusal := c.decided("CANCEL", "seat", cancelled)
 	o.run("config", "set", "retention", "7m")
 	cut := a.catchUp()
@@ -130,6 +132,7 @@ func TestARestoreUntilATimeUndoesAMistake(t *testing.T) {
 
 	restored := o.restoreArchive(dir, "--until", until.Format(time.RFC3339Nano))
 	same(t, restored.served("GET", "seat"), "ann")
+	same(t, fmt.Sprint(restored.served("HGETALL", "order")), "[price 40]")
 	same(t, fmt.Sprint(restored.decided("REQ", sale, "SET", "seat", "ann")), fmt.Sprint(verdict))
 	same(t, fmt.Sprint(restored.decided("REQ", cancelled, "SET", "seat", "bob")), fmt.Sprint(refusal))
 	same(t, isError(restored.decided("REQ", mistake, "DEL", "seat"), "EXPIRED"), true)

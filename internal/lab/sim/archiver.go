@@ -16,7 +16,7 @@ import (
 )
 
 func drawArchiveShape(dice *rand.Rand) shape {
-	sh := drawPoolShape(dice)
+	sh := pick(dice, drawPoolShape, drawCollectionShape)(dice)
 	sh.groupCount, sh.level = pick(dice, 1, 2, 3, 3), cluster.NewestLevel
 	return sh
 }
