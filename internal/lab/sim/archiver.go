@@ -59,7 +59,7 @@ func (a *archiver) callAll(nodes []*node, f func(cluster.GroupID, *replica.Repli
 	}
 	s.after(timeout, end)
 	for _, n := range nodes {
-		s.after(s.upTo(timeout/8), func() {
+		s.after(pick(s.rand, s.upTo(timeout/8), s.upTo(timeout/8), s.between(0, timeout/2)), func() {
 			if !n.running() {
 				return
 			}
