@@ -70,6 +70,9 @@ func TestImportFromARedisCluster(t *testing.T) {
 		t.Errorf("a seat has %d s left, of an hour", left)
 	}
 
+	c.store("released since", "sold")
+	o.says("0 differ, 0 surplus, 1 deleted", "import", url(0), "--surplus", "delete")
+
 	slot := nodes[0].do("CLUSTER", "KEYSLOT", "b")
 	id := func(node int) any { return nodes[node].do("CLUSTER", "MYID") }
 	beginMove := func(from, to int) (finish func()) {
@@ -91,7 +94,7 @@ func TestImportFromARedisCluster(t *testing.T) {
 
 	// A slot that moves to a master which has been read would be missed.
 	pages := 0
-	err = redisimport.Scan(bounded(t), url(0), "", func([]redisimport.Key, []redisimport.Refusal) error {
+	err = scanURL(t, url(0), func([]redisimport.Key, []redisimport.Finding) error {
 		pages++
 		if pages == 1 {
 			beginMove(1, 2)()

@@ -24,10 +24,19 @@ func stockRedis(t *testing.T, keys, size int) (string, *conn) {
 	return addr, c
 }
 
+func scanURL(t *testing.T, url string, visit redisimport.Visit) error {
+	source, err := redisimport.Open(bounded(t), redisimport.Address{URL: url, DB: redisimport.AnyDB})
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	return source.Scan(bounded(t), visit)
+}
+
 // scanRedis counts the different keys that an import would copy. It calls afterPage after each page.
 func scanRedis(t *testing.T, addr string, afterPage func(n int)) (int, error) {
 	seen, pages := map[string]bool{}, 0
-	err := redisimport.Scan(bounded(t), "redis://"+addr, "", func(keys []redisimport.Key, _ []redisimport.Refusal) error {
+	err := scanURL(t, "redis://"+addr, func(keys []redisimport.Key, _ []redisimport.Finding) error {
 		for _, key := range keys {
 			seen[key.Name] = true
 		}
@@ -171,7 +180,7 @@ func TestAnImportWaitsForRoomForItsOutcomes(t *testing.T) {
 	eventually(t, "outcomes have no room", func() bool {
 		return strings.Contains(fmt.Sprintf("%.20s", filler.do("REQ", newID(), "SET", "filler", "", "NX", "GET")), "no-room")
 	})
-	if said := mustRun(t, "import", "redis://"+addr, "--addr", c.Addrs()[0]); !strings.Contains(said, "5000 keys copied") {
+	if said := mustRun(t, "import", "redis://"+addr, "--addr", c.Addrs()[0], "--surplus", "keep"); !strings.Contains(said, "5000 keys copied") {
 		t.Error(said)
 	}
 }

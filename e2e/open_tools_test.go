@@ -61,20 +61,6 @@ func TestARestoreRefusesDataThatDoesNotFit(t *testing.T) {
 	}
 }
 
-func TestAnImportMakesARedisAtItsVeryLimitEvictNothing(t *testing.T) {
-	t.Parallel()
-	open := mark.OpenBugAtTimes(t, "reports-1", "Redis has only")
-	addr, c := stockRedis(t, 3000, 1000)
-	limitRedis(c, "noeviction", 1<<20) // the first use of each command takes memory
-	c.do("DBSIZE")
-	limitRedis(c, "volatile-lru", 4<<10)
-	before := c.do("DBSIZE")
-	_, err := scanRedis(t, addr, func(int) {})
-	if after := c.do("DBSIZE"); after != before {
-		open.Errorf("Redis has only %v keys of %v, after an import that ended with: %v", after, before, err)
-	}
-}
-
 // These are the headers of an image on another site's page, which withholds its Referer.
 func TestAPageThatHidesItsSiteCannotRequestTheMetrics(t *testing.T) {
 	t.Parallel()

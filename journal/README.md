@@ -212,6 +212,7 @@ Models wrote and checked all of it. An entry describes the code of its time, and
 - [241. Checking collections](241-checking-collections.md)
 - [242. Reads between general writes](242-reads-between-general-writes.md)
 - [245. A continuous backup](245-a-continuous-backup.md)
+- [230. An import that checks itself](230-an-import-that-checks-itself.md)
 - [250. Orders that wait for nobody](250-orders-that-wait-for-nobody.md)
 - [251. After a cut, the lanes return together](251-lanes-return-together.md)
 - [220. One window and one queue for each node](220-one-window-for-each-node.md)

@@ -1,97 +1,119 @@
 package main
 
 import (
+	"context"
+	"errors"
 	"fmt"
+	"io"
 	"os"
-	"strconv"
+	"slices"
 	"strings"
-	"sync"
 	"time"
 	"unsafe"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/time/rate"
 
-	"github.com/tallyhoe/verdict/client"
 	"github.com/tallyhoe/verdict/internal/server/redisimport"
-	"github.com/tallyhoe/verdict/internal/sys/sleep"
-	"github.com/tallyhoe/verdict/internal/sys/textfile"
 )
-
-// importCounts is the last line of the import command.
-type importCounts struct {
-	Copied  int `json:"copied"`
-	Present int `json:"present"` // were there already, and were kept
-	Refused int `json:"refused"`
-}
 
 func init() {
 	cmd := &cobra.Command{
-		Use:   "import URL",
-		Short: "Copy the strings of a Redis server or cluster",
-		Long: `Copy every string of a Redis database, with its time to live. Stop its writers first: a key
-that changes meanwhile is copied as it was at some moment. Redis is only read.
+		Use:   "import {URL | --rdb FILE}",
+		Short: "Copy the strings of a Redis server, cluster or RDB file",
+		Long: `Copy every string of a Redis database, with its time to live, and then compare the two stores.
+Stop Redis's writers first. Redis and its file are only read.
 
-The exit status is 0 only if every key was copied. The import fails if its connection breaks, or if
-Redis is a replica, has been evicting keys, or is so full that reading could make it evict some.
+The exit status is 0 only if both stores agree, and Redis took no write meanwhile. Each key that
+Verdict cannot hold, that differs, or that Verdict alone has is listed with the reason.
+A key that Verdict has already is kept, so the command can be run again after a failure.
 
-Each key that Verdict cannot hold is listed with the reason, and makes the exit status 1.
-A key that Verdict has already is kept, so the command can be run again after a failure.`,
-		Example: "  verdict import redis://10.0.0.9:6379/0\n  verdict import rediss://user@redis.example.com:6380 --redis-password-file redis.secret --replace",
-		Args:    cobra.ExactArgs(1),
+Any connection makes a Redis that is at its maxmemory evict keys. Use --rdb for such a one.`,
+		Example: `  verdict import --rdb /var/lib/redis/dump.rdb
+  verdict import redis://10.0.0.9:6379 --replace --surplus delete
+  verdict import rediss://user@redis.example.com:6380 --redis-password-file redis.secret --redis-tls-ca ca.crt`,
+		Args: cobra.MaximumNArgs(1),
 	}
-	r := newRemote(cmd)
-	replace := cmd.Flags().Bool("replace", false, "overwrite keys that Verdict has already")
-	passwordFile := cmd.Flags().String("redis-password-file", "", "`file` with Redis's password; one in the URL shows in the process list for a moment")
+	r, f := newRemote(cmd), cmd.Flags()
+	var from importSource
+	replace := f.Bool("replace", false, "overwrite keys that Verdict has already")
+	surplus := f.String("surplus", string(redisimport.ReportSurplus), "the `action` for keys that Verdict alone has: report, keep or delete")
+	f.IntVar(&from.DB, "db", 0, "import only this `database`; needed if any but 0 has keys, unless the URL names one")
+	f.StringArrayVar(&from.files, "rdb", nil, "read this RDB `file`, and no running Redis; for a Redis Cluster, give the flag for each master's")
+	f.StringVar(&from.program, "redis-server", "", "the `program` that loads --rdb (default redis-server or valkey-server)")
+	f.StringVar(&from.PasswordFile, "redis-password-file", "", "`file` with Redis's password; one in the URL shows in the process list for a moment")
+	f.StringVar(&from.CAFile, "redis-tls-ca", "", "`file` with the authority of Redis's certificate (default the system's)")
+	f.StringVar(&from.CertFile, "redis-tls-cert", "", "`file` with a certificate to show Redis")
+	f.StringVar(&from.KeyFile, "redis-tls-key", "", "`file` with that certificate's key")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		url := hideLogin(args[0])
-		password, err := redisPassword(*passwordFile)
-		if err != nil {
+		if len(args) > 0 {
+			from.URL = hideLogin(args[0])
+		}
+		m := redisimport.Import{Replace: *replace, Surplus: redisimport.Surplus(*surplus)}
+		switch {
+		case (len(args) == 0) == (len(from.files) == 0):
+			return errors.New("give either Redis's URL, or its file with --rdb")
+		case from.DB < 0:
+			return fmt.Errorf("--db is %d; databases count from 0", from.DB)
+		case !slices.Contains([]redisimport.Surplus{redisimport.ReportSurplus, redisimport.KeepSurplus, redisimport.DeleteSurplus}, m.Surplus):
+			return fmt.Errorf("--surplus is %q; give report, keep or delete", *surplus)
+		case !f.Changed("db"):
+			from.DB = redisimport.AnyDB
+		}
+		var err error
+		if m.To, err = r.dial(cmd.Context()); err != nil {
 			return err
 		}
-		c, err := r.dial(cmd.Context())
-		if err != nil {
+		defer m.To.Close()
+		if m.From, err = from.open(cmd.Context(), cmd.ErrOrStderr()); err != nil {
 			return err
 		}
-		defer c.Close()
-		var counts importCounts
-		out, notes := cmd.OutOrStdout(), newNotes()
-		err = redisimport.Scan(cmd.Context(), url, password, func(keys []redisimport.Key, refused []redisimport.Refusal) error {
-			for _, refusal := range refused {
-				counts.Refused++
-				if r.json {
-					printJSON(out, refusal)
-				} else {
-					fmt.Fprintf(out, "not copied: %q: %s\n", refusal.Key, refusal.Reason)
-				}
-			}
-			notes.Do(func() { fmt.Fprintf(cmd.ErrOrStderr(), "%d keys copied\n", counts.Copied) })
-			for {
-				began := time.Now()
-				left, err := counts.store(c, keys, *replace)
-				if err != nil || len(left) == 0 {
-					return err
-				}
-				notes.Do(func() {
-					fmt.Fprintf(cmd.ErrOrStderr(), "%d keys copied; waiting until their outcomes expire, which takes up to the retention period\n", counts.Copied)
-				})
-				if sleep.For(cmd.Context(), time.Second); cmd.Context().Err() != nil {
-					return cmd.Context().Err()
-				}
-				keys = aged(left, time.Since(began))
-			}
-		})
-		if r.json {
-			printJSON(out, counts)
-		} else {
-			fmt.Fprintf(out, "%d keys copied, %d there already, %d not copied\n", counts.Copied, counts.Present, counts.Refused)
-		}
-		if err == nil && counts.Refused > 0 {
-			return exitCode(1)
-		}
-		return err
+		defer m.From.Close()
+		return runImport(cmd, &m, r.json)
 	}
 	root.AddCommand(cmd)
+}
+
+// importSource holds the flags that say what to import.
+type importSource struct {
+	redisimport.Address
+	files   []string
+	program string
+}
+
+func (s importSource) open(ctx context.Context, notes io.Writer) (*redisimport.Source, error) {
+	if len(s.files) == 0 {
+		return redisimport.Open(ctx, s.Address)
+	}
+	for _, file := range s.files {
+		if info, err := os.Stat(file); err == nil {
+			fmt.Fprintf(notes, "loading %s, which was written %v ago and has no later write\n", file, time.Since(info.ModTime()).Round(time.Second))
+		}
+	}
+	return redisimport.Load(ctx, s.files, s.program, s.DB)
+}
+
+// runImport prints each finding, and the counts last.
+func runImport(cmd *cobra.Command, m *redisimport.Import, asJSON bool) error {
+	for _, note := range m.From.LeftOut() {
+		fmt.Fprintln(cmd.ErrOrStderr(), note)
+	}
+	out, notes := cmd.OutOrStdout(), newNotes()
+	m.Progress = func(text string) { notes.Do(func() { fmt.Fprintln(cmd.ErrOrStderr(), text) }) }
+	m.Found = func(f redisimport.Finding) {
+		if asJSON {
+			printJSON(out, f)
+		} else {
+			fmt.Fprintf(out, "%s: %q: %s\n", f.Problem, f.Key, f.Reason)
+		}
+	}
+	err := m.Run(cmd.Context())
+	if n := m.Counts; asJSON {
+		printJSON(out, n)
+	} else {
+		fmt.Fprintf(out, "%d keys copied, %d there already, %d not copied; %d differ, %d surplus, %d deleted\n", n.Copied, n.Present, n.Refused, n.Differ, n.Surplus, n.Deleted)
+	}
+	return err
 }
 
 // hideLogin returns a copy of a URL, and blanks any user and password in it among the process's arguments, which every account can read.
@@ -107,63 +129,6 @@ func hideLogin(url string) string {
 		}
 	}
 	return url
-}
-
-// redisPassword returns the password that is given apart from the URL.
-func redisPassword(file string) (string, error) {
-	if file == "" {
-		return "", nil
-	}
-	text, err := textfile.Read(file)
-	if err != nil {
-		return "", fmt.Errorf("--redis-password-file: %w", err)
-	}
-	return strings.TrimRight(string(text), "\r\n"), nil
-}
-
-// aged shortens the keys' times to live.
-func aged(keys []redisimport.Key, by time.Duration) []redisimport.Key {
-	for i, key := range keys {
-		if key.TTL > 0 {
-			keys[i].TTL = max(key.TTL-by, time.Millisecond)
-		}
-	}
-	return keys
-}
-
-// store writes keys all at once, and counts the outcomes. It returns the keys for whose outcomes there was no room.
-func (n *importCounts) store(c *client.Client, keys []redisimport.Key, replace bool) (left []redisimport.Key, err error) {
-	outcomes := make([]client.Outcome, len(keys))
-	var open sync.WaitGroup
-	var write client.Command
-	for i, key := range keys {
-		args := [][]byte{[]byte(key.Value)}
-		if !replace {
-			args = append(args, []byte("NX"))
-		}
-		if key.TTL > 0 {
-			args = append(args, []byte("PX"), strconv.AppendInt(nil, key.TTL.Milliseconds(), 10))
-		}
-		open.Add(1)
-		c.Start(write.Raw("SET", []byte(key.Name), args...), func(o client.Outcome) {
-			outcomes[i] = o
-			open.Done()
-		})
-	}
-	open.Wait()
-	for i, o := range outcomes {
-		switch {
-		case o.Won():
-			n.Copied++
-		case o.Status == client.Committed && o.Err == nil:
-			n.Present++
-		case o.Status == client.NotApplied && o.Reason == client.NoRoom:
-			left = append(left, keys[i])
-		default:
-			return nil, fmt.Errorf("the import is unfinished, so run it again: the write of %q was %v", keys[i].Name, o)
-		}
-	}
-	return left, nil
 }
 
 // newNotes paces the progress lines of a long command. A short one prints none.

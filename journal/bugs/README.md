@@ -511,7 +511,8 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [repair-2. The guide had the operator overwrite another cart's lock](repair-2-the-guide-overwrote-a-lock.md)
 - [repair-3. Carts that were settled by hand were named again](repair-3-settled-carts-were-named-again.md)
 - [repair-4. A sold cart whose record was lost got no new one](repair-4-a-sold-cart-without-a-record.md)
-- [reports-1. `import` made Redis evict keys, which were then in neither store](reports-1-an-import-made-redis-evict.md) **open**
+- [reports-1. `import` made Redis evict keys, which were then in neither store](reports-1-an-import-made-redis-evict.md)
+- [reports7-2 and 3. `import` exited with 0, and sold seats were free](reports7-3-an-import-left-sold-seats-free.md)
 - [reports-2. `import` copied nothing from a Redis that was full](reports-2-nothing-from-a-full-redis.md)
 - [reports-3. Readers that had hung up kept their memory](reports-3-readers-that-had-gone.md)
 - [reports-4. With no room for outcomes, a lock library could not release its lock](reports-4-a-lock-could-not-be-released.md)

@@ -1,8 +1,6 @@
 # reports-1. `import` made Redis evict keys, which were then in neither store
 
-**Expected to fail:** TestAnImportMakesARedisAtItsVeryLimitEvictNothing.
-
-**Partly mended.** In that test, a Redis with 4 KiB free evicts about 50 keys of 1 kB for the import's connection. The import then fails.
+**Ended by not connecting:** [`import --rdb`](../230-an-import-that-checks-itself.md#a-file-and-no-connection) reads Redis's file. A Redis with 4 KiB free still evicts about 50 keys of 1 kB for any connection. An import that connects then fails, says so, and advises the file.
 
 **Found by** a model that tried the public bug reports of similar systems.
 

@@ -2,52 +2,84 @@ package redisimport
 
 import (
 	"context"
+	"crypto/x509"
 	"errors"
 	"fmt"
-	"maps"
 	"net"
 	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/redis/go-redis/v9"
+
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
 const redisSlots = 16384
 
-// scanCluster reads one master after the other. It would miss a slot that moved to one
-// that it has read, so it fails unless every slot has stayed with the same process.
-func scanCluster(ctx context.Context, first *source, visit Visit) error {
-	masters, err := first.masters(ctx)
+// A share is a master's part of a Redis Cluster. Masters are read one after the other, which would
+// miss a slot that moved to one that has been read. So every share must stay as it is.
+type share struct {
+	epoch string // rises if a slot leaves and returns
+	slots [redisSlots]bool
+}
+
+// covers reports whether a server with this share would have the key. Verdict's slots are Redis's.
+func (h *share) covers(key string) bool { return h == nil || h.slots[cluster.Slot([]byte(key))] }
+
+// addMasters adds each master that first knows of. It fails unless each slot has exactly one.
+func (s *Source) addMasters(ctx context.Context, first *server, options redis.Options, db int) error {
+	if err := first.judgeEviction(first.first); err != nil { // the others are likely to be as full
+		return err
+	}
+	addrs, err := first.masters(ctx)
 	if err != nil {
 		return first.failed(err)
 	}
-	before, err := survey(ctx, masters)
-	if err != nil {
-		return err
-	}
-	for _, master := range masters {
-		if err := withSource(ctx, master, func(s *source) error { return s.scan(ctx, visit) }); err != nil {
+	for _, addr := range addrs {
+		master, err := connectMaster(ctx, options, addr)
+		if err != nil {
+			return err
+		}
+		if err := s.add(ctx, master, db); err != nil {
+			return err
+		}
+		if master.share, err = master.readShare(ctx); err != nil {
 			return err
 		}
 	}
-	after, err := survey(ctx, masters)
-	if err == nil && !maps.Equal(before, after) {
-		err = errors.New("a master has restarted or evicted keys meanwhile, or slots have moved")
-	}
-	if err != nil {
-		return fmt.Errorf("keys may be missing, as the Redis Cluster has changed: %w", err)
+	for slot := range redisSlots {
+		owners := 0
+		for _, master := range s.servers {
+			if master.share.slots[slot] {
+				owners++
+			}
+		}
+		if owners != 1 {
+			return fmt.Errorf("slot %d of the Redis Cluster has %d masters; give a node of the whole cluster, or see 'redis-cli --cluster check'", slot, owners)
+		}
 	}
 	return nil
 }
 
-// masters returns how to reach each master that s knows of, by its address.
-func (s *source) masters(ctx context.Context) (map[string]redis.Options, error) {
+// connectMaster accepts a certificate for the host in the URL, or for the master's own.
+func connectMaster(ctx context.Context, options redis.Options, addr string) (*server, error) {
+	options.Addr = addr
+	master, err := connect(ctx, options)
+	if _, otherName := errors.AsType[x509.HostnameError](err); !otherName {
+		return master, err
+	}
+	options.TLSConfig = options.TLSConfig.Clone()
+	options.TLSConfig.ServerName, _, _ = net.SplitHostPort(addr)
+	return connect(ctx, options)
+}
+
+// masters returns the address of each master that s knows of.
+func (s *server) masters(ctx context.Context) (addrs []string, err error) {
 	//lint:ignore SA1019 Redis 6 has no CLUSTER SHARDS
 	ranges, err := s.ClusterSlots(ctx).Result()
 	isLocal := func(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }
-	asked, _, _ := net.SplitHostPort(s.options.Addr)
-	masters := map[string]redis.Options{}
+	asked, _, _ := net.SplitHostPort(s.Options().Addr)
 	for _, r := range ranges {
 		if len(r.Nodes) == 0 {
 			continue
@@ -56,64 +88,47 @@ func (s *source) masters(ctx context.Context) (map[string]redis.Options, error) 
 		if host == "" || isLocal(host) && !isLocal(asked) {
 			host = asked
 		}
-		options := s.options
-		options.Addr = net.JoinHostPort(host, port)
-		masters[options.Addr] = options
+		addrs = append(addrs, net.JoinHostPort(host, port))
 	}
-	return masters, err
+	slices.Sort(addrs)
+	return slices.Compact(addrs), err
 }
 
-// survey returns what must stay the same of each master. It fails unless each slot has exactly one.
-func survey(ctx context.Context, masters map[string]redis.Options) (map[string]string, error) {
-	found, owners := map[string]string{}, make([]int, redisSlots)
-	for addr, master := range masters {
-		err := withSource(ctx, master, func(s *source) error {
-			epoch, slots, err := s.ownSlots(ctx)
-			if err != nil {
-				return err
-			}
-			countOwner(owners, slots)
-			found[addr] = fmt.Sprintln(s.first["run_id"], s.first["evicted_keys"], epoch, slots)
-			return s.check(ctx)
-		})
-		if err != nil {
-			return nil, err
-		}
+func (s *server) checkShare(ctx context.Context) error {
+	if s.share == nil {
+		return nil
 	}
-	if slot := slices.IndexFunc(owners, func(n int) bool { return n != 1 }); slot >= 0 {
-		return nil, fmt.Errorf("slot %d of the Redis Cluster has %d masters; give a node of the whole cluster, or see 'redis-cli --cluster check'", slot, owners[slot])
+	now, err := s.readShare(ctx)
+	if err == nil && *now != *s.share {
+		return s.failed(errors.New("slots have moved meanwhile"))
 	}
-	return found, nil
+	return err
 }
 
-// countOwner counts each slot in ranges such as "0-99" and "7".
-func countOwner(owners []int, ranges []string) {
-	for _, r := range ranges {
-		ends := strings.Split(r, "-")
-		first, _ := strconv.Atoi(ends[0])
-		last, _ := strconv.Atoi(ends[len(ends)-1])
-		for slot := first; slot <= min(last, len(owners)-1); slot++ {
-			owners[slot]++
-		}
-	}
-}
-
-// ownSlots returns a master's slots, with its epoch, which rises if a slot leaves and returns.
-func (s *source) ownSlots(ctx context.Context) (epoch string, slots []string, err error) {
+func (s *server) readShare(ctx context.Context) (*share, error) {
 	const flagsAt, epochAt, slotsAt = 2, 6, 8 // in a line of CLUSTER NODES
 	nodes, err := s.ClusterNodes(ctx).Result()
 	if err != nil {
-		return "", nil, s.failed(err)
+		return nil, s.failed(err)
 	}
 	for line := range strings.Lines(nodes) {
 		fields := strings.Fields(line)
 		if len(fields) < slotsAt || !strings.Contains(fields[flagsAt], "myself") {
 			continue
 		}
-		if strings.Contains(strings.Join(fields[slotsAt:], " "), "[") {
-			return "", nil, s.unfit("is moving slots; let that finish, or end it with 'redis-cli --cluster fix'")
+		h := &share{epoch: fields[epochAt]}
+		for _, r := range fields[slotsAt:] { // such as "0-99" and "7"
+			if strings.HasPrefix(r, "[") {
+				return nil, s.unfit("is moving slots; let that finish, or end it with 'redis-cli --cluster fix'")
+			}
+			ends := strings.Split(r, "-")
+			first, _ := strconv.Atoi(ends[0])
+			last, _ := strconv.Atoi(ends[len(ends)-1])
+			for slot := first; slot <= min(last, redisSlots-1); slot++ {
+				h.slots[slot] = true
+			}
 		}
-		return fields[epochAt], fields[slotsAt:], nil
+		return h, nil
 	}
-	return "", nil, s.unfit("does not list itself in CLUSTER NODES")
+	return nil, s.unfit("does not list itself in CLUSTER NODES")
 }

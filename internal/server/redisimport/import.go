@@ -1,181 +1,154 @@
-// Package redisimport copies the strings of a Redis server or cluster into Verdict.
+// Package redisimport copies the keys of a Redis server, cluster or RDB file into Verdict.
+//
+// An import succeeds only if both stores agree, which it does not infer from its own writes. After
+// the copy it looks up each key of Redis in Verdict, and each key of Verdict in Redis. That takes
+// time, so it proves something only if Redis has stood still, which is checked last.
+// No step keeps more than a page of keys.
 package redisimport
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"slices"
+	"fmt"
+	"strings"
+	"sync"
 	"time"
 
-	"github.com/redis/go-redis/v9"
-
-	"github.com/tallyhoe/verdict/internal/model/command"
-	"github.com/tallyhoe/verdict/internal/model/effect"
+	"github.com/tallyhoe/verdict/client"
+	"github.com/tallyhoe/verdict/internal/sys/sleep"
 )
 
-// A Key is a string with its time to live, which is zero for none.
+// A Key is what one store has under a name.
 type Key struct {
 	Name, Value string
-	TTL         time.Duration
+	Expires     time.Time // zero for never; late by at most the time that the read took
 }
 
-// A Refusal is a key that Verdict cannot hold.
-type Refusal struct {
-	Key    string `json:"key"`
-	Reason string `json:"reason"`
+// A Finding is a key on which the stores do not agree.
+type Finding struct {
+	Key     string `json:"key"`
+	Problem string `json:"problem"`
+	Reason  string `json:"reason"`
 }
 
-// pageKeys bounds the memory that one step takes, at 1 MiB for each key.
-const pageKeys = 200
+// The problems of a Finding.
+const (
+	notCopied = "not copied"
+	differs   = "differs"
+	surplus   = "surplus"
+)
 
-// A Visit takes a page of keys. A key may come twice, as Redis's SCAN allows.
-type Visit func([]Key, []Refusal) error
+// Counts are numbers of keys.
+type Counts struct {
+	Copied  int `json:"copied"`
+	Present int `json:"present"` // were there already, and were kept
+	Refused int `json:"refused"` // Verdict cannot hold them
+	Differ  int `json:"differ"`
+	Surplus int `json:"surplus"` // are in Verdict alone
+	Deleted int `json:"deleted"` // were so
+}
 
-// Scan passes every key at url to visit, a page at a time, or fails. If url names a
-// node of a Redis Cluster, it covers all masters. It changes nothing there.
-// A password that is not empty takes the place of the URL's.
-func Scan(ctx context.Context, url, password string, visit Visit) error {
-	options, err := redis.ParseURL(url)
-	if err != nil {
-		return errors.New("give the source as redis://[USER@]HOST:PORT[/DB], or rediss:// for TLS") // err could show a password
-	}
-	options.Password = cmp.Or(password, options.Password)
-	return withSource(ctx, *options, func(s *source) error {
-		if s.first["cluster_enabled"] == "1" {
-			return scanCluster(ctx, s, visit)
+// Surplus says what to do with a key that Verdict has, and Redis has not.
+type Surplus string
+
+// The kinds of Surplus.
+const (
+	ReportSurplus Surplus = "report"
+	KeepSurplus   Surplus = "keep"
+	DeleteSurplus Surplus = "delete"
+)
+
+// An Import is one run. Set all of its exported fields but Counts.
+type Import struct {
+	From    *Source
+	To      *client.Client
+	Replace bool
+	Surplus Surplus
+
+	Found    func(Finding)
+	Progress func(text string) // is called at each page
+
+	Counts Counts
+}
+
+// Run copies the keys, and returns nil only if both stores then agree.
+func (m *Import) Run(ctx context.Context) error {
+	for _, step := range []func(context.Context) error{m.copyKeys, m.compareKeys, m.findSurplus, m.From.checkNoWrites} {
+		if err := step(ctx); err != nil {
+			return err
 		}
-		return s.scan(ctx, visit)
+	}
+	return m.Counts.disagreement()
+}
+
+func (n Counts) disagreement() error {
+	var problems []string
+	if n.Refused > 0 {
+		problems = append(problems, fmt.Sprintf("Verdict cannot hold %d keys", n.Refused))
+	}
+	if n.Differ > 0 {
+		problems = append(problems, fmt.Sprintf("%d keys differ (--replace overwrites them)", n.Differ))
+	}
+	if n.Surplus > 0 {
+		problems = append(problems, fmt.Sprintf("%d keys are in Verdict alone (give --surplus delete, or --surplus keep)", n.Surplus))
+	}
+	if len(problems) == 0 {
+		return nil
+	}
+	return errors.New("the stores do not agree: " + strings.Join(problems, "; "))
+}
+
+func (m *Import) copyKeys(ctx context.Context) error {
+	return m.From.Scan(ctx, func(keys []Key, refused []Finding) error {
+		for _, f := range refused {
+			m.Counts.Refused++
+			m.Found(f)
+		}
+		m.Progress(fmt.Sprint(m.Counts.Copied, " keys copied"))
+		won, err := m.write(ctx, keys, func(cmd *client.Command, key Key) { writeString(cmd, key, m.Replace) })
+		m.Counts.Copied += won
+		if err == nil {
+			m.Counts.Present += len(keys) - won
+		}
+		return err
 	})
 }
 
-// scan reads each page while visit takes none, so a key's time to live is at most one page old.
-func (s *source) scan(ctx context.Context, visit Visit) error {
-	for cursor, done := uint64(0), false; ; {
-		if err := s.check(ctx); err != nil || done {
-			return err
+// write makes a write for each key, all at once, and counts those that have changed something.
+func (m *Import) write(ctx context.Context, keys []Key, encode func(*client.Command, Key)) (won int, err error) {
+	for {
+		outcomes := make([]client.Outcome, len(keys))
+		var open sync.WaitGroup
+		var cmd client.Command
+		for i, key := range keys {
+			encode(&cmd, key)
+			open.Add(1)
+			m.To.Start(&cmd, func(o client.Outcome) {
+				outcomes[i] = o
+				open.Done()
+			})
 		}
-		names, next, err := s.Scan(ctx, cursor, "", pageKeys).Result()
-		var p page
-		for err == nil && len(names) > 0 {
-			names, err = p.read(ctx, s, names)
-		}
-		if err != nil {
-			return s.failed(err)
-		}
-		if err := s.keepOpenDuring(ctx, func() error { return visit(p.keys, p.refused) }); err != nil {
-			return err
-		}
-		cursor, done = next, next == 0
-	}
-}
-
-// A page is what has been read of one step of a scan.
-type page struct {
-	keys    []Key
-	refused []Refusal
-}
-
-func (p *page) refuse(name, reason string) { p.refused = append(p.refused, Refusal{name, reason}) }
-
-// read adds keys to p, but for those that have gone. It returns those that must be read again, since they were changing.
-func (p *page) read(ctx context.Context, s *source, names []string) (again []string, err error) {
-	names = slices.DeleteFunc(names, p.refusesName)
-	pipe := s.Pipeline()
-	kinds, sizes := make([]*redis.StatusCmd, len(names)), make([]*redis.IntCmd, len(names))
-	for i, name := range names {
-		kinds[i], sizes[i] = pipe.Type(ctx, name), pipe.StrLen(ctx, name)
-	}
-	if err := execute(ctx, pipe); err != nil {
-		return nil, err
-	}
-	var batches [][]string
-	var left int64
-	for i, name := range names {
-		switch kind, size := kinds[i].Val(), sizes[i].Val(); {
-		case kind == "none":
-		case kind != "string":
-			p.refuse(name, "it is a "+kind)
-		case size > command.MaxValue:
-			p.refuse(name, "its value is over 1 MiB")
-		case len(batches) == 0 || size > left:
-			batches, left = append(batches, []string{name}), batchBytes-size
-		default:
-			batches[len(batches)-1], left = append(batches[len(batches)-1], name), left-size
-		}
-	}
-	for i, batch := range batches {
-		if i > 0 {
-			if err := s.check(ctx); err != nil {
-				return nil, err
+		open.Wait()
+		var left []Key
+		for i, o := range outcomes {
+			switch {
+			case o.Won():
+				won++
+			case o.Status == client.Committed && o.Err != nil:
+				err = fmt.Errorf("the import is unfinished: Verdict refused the write of %q: %w", keys[i].Name, o.Err)
+			case o.Status == client.NotApplied && o.Reason == client.NoRoom:
+				left = append(left, keys[i])
+			case o.Status != client.Committed:
+				err = fmt.Errorf("the import is unfinished, so run it again: the write of %q was %v", keys[i].Name, o)
 			}
 		}
-		changing, err := p.readValues(ctx, s, batch)
-		if err != nil {
-			return nil, err
+		if err != nil || len(left) == 0 {
+			return won, err
 		}
-		again = append(again, changing...)
-	}
-	return again, nil
-}
-
-func (p *page) refusesName(name string) bool {
-	switch {
-	case len(name) > command.MaxKey:
-		p.refuse(name, "the key is over 1 KiB")
-	case effect.Reserved([]byte(name)):
-		p.refuse(name, "the key begins with the prefix that is reserved for pools")
-	default:
-		return false
-	}
-	return true
-}
-
-// readValues uses no MULTI, which a full Redis refuses. A value goes with a time to live if that is the same before and after it.
-func (p *page) readValues(ctx context.Context, s *source, names []string) (changing []string, err error) {
-	type replies struct{ before, value, after *redis.Cmd }
-	pipe, asked, began := s.Pipeline(), make([]replies, len(names)), time.Now()
-	for i, name := range names {
-		asked[i] = replies{pipe.Do(ctx, "PTTL", name), pipe.Do(ctx, "GET", name), pipe.Do(ctx, "PTTL", name)}
-	}
-	if err := execute(ctx, pipe); err != nil {
-		return nil, err
-	}
-	took := time.Since(began).Milliseconds() + 1
-	for i, name := range names {
-		const absent, lasting = -2, -1
-		value, isText := asked[i].value.Val().(string)
-		before, err1 := asked[i].before.Int64()
-		left, err2 := asked[i].after.Int64()
-		switch {
-		case err1 != nil || err2 != nil:
-			return nil, cmp.Or(err1, err2)
-		case left == absent || left == 0:
-		case !isText || len(value) > command.MaxValue || (left == lasting) != (before == lasting) || left > before || left < before-took:
-			changing = append(changing, name)
-		case left > longestTTL.Milliseconds():
-			p.refuse(name, "its time to live is over 290 years")
-		default:
-			p.keys = append(p.keys, Key{name, value, time.Duration(max(left, 0)) * time.Millisecond})
+		m.Progress(fmt.Sprint(m.Counts.Copied, " keys copied; waiting until their outcomes expire, which takes up to the retention period"))
+		if sleep.For(ctx, time.Second); ctx.Err() != nil {
+			return won, ctx.Err()
 		}
+		keys = left
 	}
-	return changing, nil
 }
-
-// execute runs a pipeline. A key that is absent, or of another type, is no error.
-func execute(ctx context.Context, pipe redis.Pipeliner) error {
-	harmless := func(err error) bool { return err == nil || err == redis.Nil || redis.HasErrorPrefix(err, "WRONGTYPE") }
-	replies, err := pipe.Exec(ctx)
-	for _, reply := range replies {
-		if harmless(err) {
-			err = reply.Err()
-		}
-	}
-	if harmless(err) {
-		return nil
-	}
-	return err
-}
-
-// longestTTL is about the most that a Duration can hold.
-const longestTTL = 290 * 365 * 24 * time.Hour

@@ -1,109 +1,154 @@
 package redisimport
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"net"
-	"strconv"
+	"maps"
+	"regexp"
+	"slices"
 	"strings"
-	"time"
 
 	"github.com/redis/go-redis/v9"
+	"github.com/redis/go-redis/v9/logging"
 )
 
-const (
-	// batchBytes bounds the values that one pipeline asks for. Redis counts their replies towards its maxmemory.
-	batchBytes = 1 << 20
-	// leastRoom is what a Redis that evicts must have free. It allows for a batch, a page of names and the buffers around them.
-	leastRoom = 4 << 20
-)
-
-// A source is one connection to Redis, which is never opened again. A cursor means something
-// only to the process that gave it, and a new connection may lead to another.
-type source struct {
-	*redis.Conn
-	options redis.Options
-	first   map[string]string // its INFO, at the start
+// A Source is the servers whose keys are imported: one, the masters of a Redis Cluster, or one for each file. It changes nothing there.
+type Source struct {
+	servers   []*server
+	scratches []*scratch
 }
 
-// withSource connects for as long as use runs.
-func withSource(ctx context.Context, options redis.Options, use func(*source) error) (err error) {
-	s := &source{options: options}
-	options.MaxRetries, options.DisableIdentity = -1, true
-	options.ReadTimeout = cmp.Or(options.ReadTimeout, time.Minute)
-	client := redis.NewClient(&options)
-	defer client.Close()
-	s.Conn = client.Conn()
-	defer s.Close()
-	if s.first, err = s.info(ctx); err != nil {
-		return s.failed(err)
+// AnyDB stands for database 0, on the condition that no other has keys.
+const AnyDB = -1
+
+// The library would log each failure that it also returns.
+func init() { logging.Disable() }
+
+// Open connects to a running Redis. If that is a node of a Redis Cluster, the Source has all masters.
+func Open(ctx context.Context, a Address) (*Source, error) {
+	options, db, err := a.options()
+	if err != nil {
+		return nil, err
 	}
-	return use(s)
-}
-
-// keepOpenDuring pings Redis while step runs, since it may be set to close idle connections. If that fails, so does the next command.
-func (s *source) keepOpenDuring(ctx context.Context, step func() error) error {
-	done := make(chan error)
-	go func() { done <- step() }()
-	for {
-		select {
-		case err := <-done:
-			return err
-		case <-time.After(250 * time.Millisecond):
-			s.Ping(ctx)
-		}
+	first, err := connect(ctx, *options)
+	if err != nil {
+		return nil, err
 	}
-}
-
-func (s *source) info(ctx context.Context) (map[string]string, error) {
-	text, err := s.Info(ctx).Result()
-	info := map[string]string{}
-	for line := range strings.Lines(text) {
-		name, value, _ := strings.Cut(strings.TrimSpace(line), ":")
-		info[name] = value
+	s := new(Source)
+	if first.first["cluster_enabled"] == "1" {
+		defer first.Close()
+		err = s.addMasters(ctx, first, *options, db)
+	} else {
+		err = s.add(ctx, first, db)
 	}
-	return info, err
+	if err != nil {
+		s.Close()
+		return nil, err
+	}
+	return s, nil
 }
 
-// An unfit error says why a source cannot be copied whole, and what to do.
-type unfit struct{ error }
-
-func (s *source) unfit(format string, args ...any) error {
-	return unfit{fmt.Errorf("the import is unfinished: Redis at %s %s", s.options.Addr, fmt.Sprintf(format, args...))}
-}
-
-func (s *source) failed(err error) error {
-	if _, explained := errors.AsType[unfit](err); explained {
+// add takes a server over, and fails if it cannot be imported whole.
+func (s *Source) add(ctx context.Context, one *server, db int) error {
+	s.servers = append(s.servers, one)
+	if err := one.judge(one.first); err != nil {
 		return err
 	}
-	return fmt.Errorf("keys may be missing, so run the import again: Redis at %s: %w", s.options.Addr, err)
+	if used := one.databases(); db == AnyDB && slices.ContainsFunc(used, func(d string) bool { return !strings.HasPrefix(d, "db0 ") }) {
+		return fmt.Errorf("%s has keys outside database 0 (%s), and Verdict has only one database; name the one to import with --db", one.name, strings.Join(used, ", "))
+	}
+	return one.writes.begin(ctx, one)
 }
 
-// check fails if Redis may lack keys, or if reading a batch could make it drop some.
-func (s *source) check(ctx context.Context) error {
-	info, err := s.info(ctx)
-	if err != nil {
-		return s.failed(err)
+var databaseName = regexp.MustCompile(`^db\d+$`)
+
+// databases describes those that had keys at the start, each as "db0 has 7".
+func (s *server) databases() (used []string) {
+	for _, name := range slices.Sorted(maps.Keys(s.first)) {
+		if keys, _, _ := strings.Cut(s.first[name], ","); databaseName.MatchString(name) {
+			used = append(used, name+" has "+strings.TrimPrefix(keys, "keys="))
+		}
 	}
-	number := func(name string) int64 {
-		n, _ := strconv.ParseInt(info[name], 10, 64) // an old release may lack it
-		return n
+	return used
+}
+
+// LeftOut describes the databases that have keys, and are not imported.
+func (s *Source) LeftOut() (notes []string) {
+	for _, one := range s.servers {
+		for _, used := range one.databases() {
+			if !strings.HasPrefix(used, fmt.Sprintf("db%d ", one.Options().DB)) {
+				notes = append(notes, fmt.Sprintf("%s: %s keys, which are left out", one.name, used))
+			}
+		}
 	}
-	const stopEvicting = "run 'CONFIG SET maxmemory-policy noeviction' there, and import again"
-	evicts := number("maxmemory") > 0 && info["maxmemory_policy"] != "noeviction"
-	switch {
-	case info["role"] == "slave":
-		return s.unfit("is a replica, which may lack keys; import from its master, %s", net.JoinHostPort(info["master_host"], info["master_port"]))
-	case info["run_id"] != s.first["run_id"]:
-		return s.unfit("is another process than at the start; import again")
-	case info["evicted_keys"] != s.first["evicted_keys"]:
-		return s.unfit("has evicted keys meanwhile, which may be in neither store; %s", stopEvicting)
-	case evicts && number("evicted_keys") > 0: // it evicts before it answers, and does not say when
-		return s.unfit("has evicted %d keys so far, perhaps some for this connection; to copy the rest, %s", number("evicted_keys"), stopEvicting)
-	case evicts && number("maxmemory")-number("used_memory")+number("mem_not_counted_for_evict") < leastRoom:
-		return s.unfit("is so full that reading could make it evict keys; %s", stopEvicting)
+	return notes
+}
+
+// Close ends the connections, and any server that the Source has started.
+func (s *Source) Close() {
+	for _, one := range s.servers {
+		one.Close()
+	}
+	for _, one := range s.scratches {
+		one.stop()
+	}
+}
+
+// Scan passes every key to visit, a page at a time, or fails.
+func (s *Source) Scan(ctx context.Context, visit Visit) error {
+	for _, one := range s.servers {
+		if err := one.scan(ctx, visit); err != nil {
+			return err
+		}
+	}
+	return s.checkSameKeys(ctx)
+}
+
+// checkSameKeys fails if a server may have lost keys, or passed some to another, since the start.
+func (s *Source) checkSameKeys(ctx context.Context) error {
+	for _, one := range s.servers {
+		if err := one.check(ctx); err != nil {
+			return err
+		}
+		if err := one.checkShare(ctx); err != nil {
+			return err
+		}
 	}
 	return nil
+}
+
+// checkNoWrites fails if anything but expiry may have changed a key since the start.
+func (s *Source) checkNoWrites(ctx context.Context) error {
+	if err := s.checkSameKeys(ctx); err != nil {
+		return err
+	}
+	for _, one := range s.servers {
+		if err := one.writes.check(ctx, one); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// lacking returns those of keys whose names no server has. It reuses the slice.
+func (s *Source) lacking(ctx context.Context, keys []Key) ([]Key, error) {
+	for _, one := range s.servers {
+		pipe, asked := one.Pipeline(), map[string]*redis.IntCmd{}
+		for _, key := range keys {
+			if one.share.covers(key.Name) {
+				asked[key.Name] = pipe.Exists(ctx, key.Name)
+			}
+		}
+		if len(asked) == 0 {
+			continue
+		}
+		if err := execute(ctx, pipe); err != nil {
+			return nil, one.failed(err)
+		}
+		if err := one.check(ctx); err != nil { // a key that it has evicted is no surplus
+			return nil, err
+		}
+		keys = slices.DeleteFunc(keys, func(key Key) bool { return asked[key.Name] != nil && asked[key.Name].Val() > 0 })
+	}
+	return keys, nil
 }
