@@ -206,13 +206,14 @@ Models wrote and checked all of it. An entry describes the code of its time, and
 - [212. No client below level 10](212-no-client-below-level-10.md)
 - [214. A queue is no evidence](214-a-queue-is-no-evidence.md)
 - [215. `ONCE`: an ID for a library's writes](215-once.md)
+- [230. An import that checks itself](230-an-import-that-checks-itself.md)
+- [231. One dead group must not stall a gateway](231-one-dead-group.md)
 - [237. CI in lanes](237-ci-in-lanes.md)
 - [238. Tests that are not about time](238-tests-that-are-not-about-time.md)
 - [240. Collections: hidden rows, and one counted tree](240-collections.md)
 - [241. Checking collections](241-checking-collections.md)
 - [242. Reads between general writes](242-reads-between-general-writes.md)
 - [245. A continuous backup](245-a-continuous-backup.md)
-- [230. An import that checks itself](230-an-import-that-checks-itself.md)
 - [250. Orders that wait for nobody](250-orders-that-wait-for-nobody.md)
 - [251. After a cut, the lanes return together](251-lanes-return-together.md)
 - [220. One window and one queue for each node](220-one-window-for-each-node.md)

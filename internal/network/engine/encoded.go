@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/network/resp"
 	"github.com/tallyhoe/verdict/internal/settle"
 )
@@ -30,7 +31,7 @@ func (c *Client) Probe(id cluster.GroupID) {
 	}
 	g.unlock(nil)
 	if g.probing.CompareAndSwap(false, true) {
-		c.readAny(g, probeCaller{g})
+		c.readAny(g, 0, true, probeCaller{g})
 	}
 }
 
@@ -91,8 +92,8 @@ func (c *Client) Check() (err error) {
 	const few = 3
 	for range few {
 		g, result := c.groups[rand.IntN(len(c.groups))], make(checkCaller, 1)
-		c.readAny(g, result)
-		err = <-result
+		c.readAny(g, 0, false, result)
+		err = (<-result).Err
 		if err == nil {
 			break
 		}
@@ -100,14 +101,23 @@ func (c *Client) Check() (err error) {
 	return err
 }
 
-type checkCaller chan error
+// Leaderless reads from a group, and reports whether that was not served within wait, for lack of a leader in reach.
+func (c *Client) Leaderless(g cluster.GroupID, wait time.Duration) bool {
+	result := make(checkCaller, 1)
+	c.readAny(c.groups[g], c.Now()+wait, true, result)
+	r := <-result
+	return r.Status != outcome.Committed && r.Trouble != outcome.Overloaded && !r.Rejected()
+}
 
-func (c checkCaller) Finished(r Report, _ []Item) { c <- r.Err }
+type checkCaller chan Report
 
-func (c *Client) readAny(g *group, caller Caller) {
+func (c checkCaller) Finished(r Report, _ []Item) { c <- r }
+
+// readAny reads some key. A deadline of zero stands for the Timeout. A probe waits for no credit.
+func (c *Client) readAny(g *group, deadline settle.Time, probe bool, caller Caller) {
 	c.Submit(cluster.Slot([]byte(g.key)), c.Now(), nil, func(r *Request) {
 		body := resp.AppendBulk(resp.AppendBulk(r.Data.Body[:0], "EXISTS"), g.key)
 		r.Kind, r.Data = settle.Read, Job{Body: body, Words: 2, Items: 1, Caller: caller}
-		_, r.Probe = caller.(probeCaller)
+		r.Deadline, r.Probe = deadline, probe
 	})
 }

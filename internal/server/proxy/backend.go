@@ -28,6 +28,7 @@ type upstream struct {
 	timeout time.Duration
 	leases  *leases
 	dates   *dates
+	outages *outages
 	counts  *counts
 	rounds  rounds
 }

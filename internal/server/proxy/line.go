@@ -61,7 +61,7 @@ func (l *line) begin(now time.Duration) {
 
 // sendNext sends the next batch. The table's lock is held, and it releases that.
 func (l *line) sendNext(now time.Duration) {
-	if l.purgeDue(now) {
+	if l.refuseIfDown() || l.purgeDue(now) {
 		return
 	}
 	b := &l.batch
@@ -76,6 +76,9 @@ func (l *line) sendNext(now time.Duration) {
 		b.deadline = b.up.fetchDeadline(b.reqs[0].Came, now)
 		b.send(now, b.reqs[0], (*batch).endFetch)
 		return
+	}
+	if b.reqs[0].Kind == request.Fate && b.up.outages.down(b.group) { // a replica that knows says so at once
+		b.deadline = min(b.deadline, now+b.up.outages.pace().ElectionTimeout)
 	}
 	if i := slices.IndexFunc(b.reqs, l.overdueAt(now)); i == 0 {
 		b.reqs, b.deadline = b.reqs[:1], now

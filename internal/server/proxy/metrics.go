@@ -14,6 +14,7 @@ import (
 type counts struct {
 	writes                  [outcome.Statuses]atomic.Int64
 	reads, refused, retries atomic.Int64
+	groupsDown              atomic.Int64
 }
 
 func (c *counts) add(r *request.Request) {
@@ -50,6 +51,7 @@ func (m metrics) Collect(ch chan<- prometheus.Metric) {
 	put(counter, "refused_reads_total", "Reads that no node answered.", m.counts.refused.Load(), nil)
 	put(counter, "retries_total", "Times that something was sent to the cluster again.", m.counts.retries.Load(), nil)
 	put(counter, "resendable_writes_total", "Writes without ONCE or REQ, from libraries that resend by default.", m.server.Resendable(), nil)
+	put(gauge, "groups_down", "Groups whose requests are refused at once, since they have long had no leader in reach.", m.counts.groupsDown.Load(), nil)
 	conns, bytes := m.server.Held()
 	put(gauge, "connections", "Open connections of clients.", conns, nil)
 	put(gauge, "held_bytes", "Memory that those hold in commands and replies.", bytes, nil)

@@ -1,0 +1,85 @@
+package e2e
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/tallyhoe/verdict/internal/lab/local"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+)
+
+func TestADeadGroupHoldsUpNothingAtTheProxy(t *testing.T) {
+	t.Parallel()
+	t.Run("killed", func(t *testing.T) {
+		checkDeadGroup(t, (*local.Node).Kill, func(n *local.Node) { must(t, n.Start()) })
+	})
+	t.Run("frozen", func(t *testing.T) { checkDeadGroup(t, (*local.Node).Pause, (*local.Node).Resume) })
+}
+
+func checkDeadGroup(t *testing.T, stop, restore func(*local.Node)) {
+	c := startCluster(t, local.Config{Nodes: 4, Groups: 8, Replicas: 3})
+	lost := c.Nodes()[2:]
+	var dead, healthy string
+	node, deadKeys := dial(t, c.Addrs()[0]), map[cluster.GroupID]string{}
+	for i := range 200 {
+		key := fmt.Sprint("{", i, "}")
+		voters := fmt.Sprint(node.served("LOCATE", key).([]any)[3])
+		if strings.Contains(voters, lost[0].Addr) && strings.Contains(voters, lost[1].Addr) {
+			dead, deadKeys[c.GroupOf(key)] = key, key
+		} else {
+			healthy = key
+		}
+	}
+	p := startSidecar(t, c, "--timeout", "2500ms")
+	gateway := dial(t, p.addr)
+	gateway.store(healthy, "free")
+	gateway.store(dead, "0")
+	for _, n := range lost {
+		stop(n)
+	}
+	eventually(t, "the proxy finds those groups down, and no other", func() bool {
+		for _, key := range deadKeys {
+			gateway.send("GET", key)
+		}
+		must(t, gateway.flush())
+		for range deadKeys {
+			_, err := gateway.receive()
+			must(t, err)
+		}
+		return strings.Contains(p.page("/metrics"), fmt.Sprintln("verdict_proxy_groups_down", len(deadKeys)))
+	})
+
+	// If each waited for the timeout, or even for a lease, these would take far longer than the test has.
+	deadline, id := bounded(t), newID()
+	for range 500 {
+		gateway.expectError("REFUSED", "GET", dead)
+		gateway.expectError("REFUSED", "MGET", healthy, dead)
+		gateway.expect("NOTAPPLIED no-leader", "INCR", dead)
+		gateway.expectError("NOTREADY", "REQ", id, "INCR", dead)
+		gateway.expectError("NOTREADY", "ONCE", id, "INCR", dead)
+		gateway.expectError("NOTREADY", "CANCEL", dead, id)
+		must(t, deadline.Err())
+	}
+	const pipelined = 5000
+	for range pipelined {
+		gateway.send("INCR", dead)
+		gateway.send("GET", dead)
+	}
+	must(t, gateway.flush())
+	for i := range 2 * pipelined {
+		reply, err := gateway.receive()
+		if want := []string{"NOTAPPLIED", "REFUSED"}[i%2]; err != nil || !strings.HasPrefix(fmt.Sprint(reply), want) {
+			t.Fatalf("reply %d of a pipeline is %v, %v; want %s", i, reply, err, want)
+		}
+	}
+	same(t, gateway.served("GET", healthy), "free")
+
+	// No client asks meanwhile, so the proxy must find the group's return by itself.
+	for _, n := range lost {
+		restore(n)
+	}
+	p.awaitPage("/metrics", "verdict_proxy_groups_down 0\n")
+	same(t, gateway.served("GET", dead), "0")
+	same(t, resultOf(gateway.commit(id, "INCR", dead)), int64(1))
+}
