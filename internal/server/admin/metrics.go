@@ -9,14 +9,13 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/tallyhoe/verdict/internal/server/api"
-
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/tallyhoe/verdict/internal/core/replica"
 	"github.com/tallyhoe/verdict/internal/core/tally"
+	"github.com/tallyhoe/verdict/internal/front"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/model/room"
@@ -26,7 +25,7 @@ import (
 // Measures are a node's own figures at one moment.
 type Measures struct {
 	tally.Sum
-	Flow api.Flow
+	Flow front.Flow
 
 	Ready    bool
 	Marks    map[string]uint64

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tallyhoe/verdict/internal/front"
 	"github.com/tallyhoe/verdict/internal/model/command"
 )
 
@@ -21,12 +22,12 @@ func TestOneConnectionHoldsASaleOfPendingWrites(t *testing.T) {
 
 func TestAFullConnectionIsSlowedAndNotClosed(t *testing.T) {
 	const budget, writes = 64 << 10, 5000
-	r := start(t, func(s *Server) { s.budget.perConn = budget })
+	r := start(t, func(s *Server) { s.Budget.PerConn = budget })
 	r.stall("a", true)
 	c := r.dial()
 	c.flood(times(writes, "INCR a")...)
 	r.waitFull(1)
-	if n := r.get(&r.submitted); n > budget/callCost {
+	if n := r.get(&r.submitted); n > budget/front.CallCost {
 		t.Errorf("%d requests were submitted", n)
 	}
 	r.stall("a", false)
@@ -40,7 +41,7 @@ func TestAConnectionIsNotReadFarAheadOfItsSlotsOrder(t *testing.T) {
 		commands []string
 		most     int
 	}{
-		{[]string{"INCR a", "GET a", "INCR e", "GET e"}, maxBacklog/callCost + 2},
+		{[]string{"INCR a", "GET a", "INCR e", "GET e"}, front.MaxBacklog/front.CallCost + 2},
 		{[]string{"INCR a", "FATE a TERM 1 " + testID(1), "INCR e", "FATE e TERM 1 " + testID(1)}, 2 * 64},
 	} {
 		r := start(t)
@@ -48,12 +49,12 @@ func TestAConnectionIsNotReadFarAheadOfItsSlotsOrder(t *testing.T) {
 		c := r.dial()
 		c.flood(slices.Repeat(test.commands, 5000)...)
 		eventually(t, "the backlog is full", func() (full bool) {
-			r.eachConn(func(c *conn) { c.mu.Lock(); full = !c.slots.hasRoom(); c.mu.Unlock() })
+			r.eachConn(func(c *conn) { c.mu.Lock(); full = c.Waits().Turn; c.mu.Unlock() })
 			return full
 		})
 		stopped := make(chan error)
 		go func() { stopped <- r.Shutdown(t.Context()) }()
-		eventually(t, "the server is stopping", r.stopping.Load)
+		eventually(t, "the server is stopping", r.Stopping.Load)
 		started := r.calls()
 		if started > test.most {
 			t.Errorf("%d commands were started", started)
@@ -70,14 +71,14 @@ func TestAConnectionIsNotReadFarAheadOfItsSlotsOrder(t *testing.T) {
 
 func TestAFullServerStillServesEveryConnection(t *testing.T) {
 	const total, hogs = 256 << 10, 4
-	r := start(t, func(s *Server) { s.budget.total = total })
+	r := start(t, func(s *Server) { s.Budget.Total = total })
 	r.stall("a", true)
 	c := r.dial()
 	for range hogs {
 		r.dial().flood(times(5000, "INCR a")...)
 	}
 	r.waitFull(hogs)
-	if held := r.budget.held.Load(); held > hogs*total+total/2 {
+	if held := r.Budget.Held.Load(); held > hogs*total+total/2 {
 		t.Errorf("%d bytes are held", held)
 	}
 	c.flood(times(1000, "INCR b")...)
@@ -90,7 +91,7 @@ func (r *rig) waitsForClient() (waits bool) {
 	r.eachConn(func(c *conn) {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		if c.readerWaits && c.headIsTruncated() && c.slots.queues[c.queue.head.slot].running == 0 {
+		if c.ReaderWaits && c.Waits().Large {
 			waits = true
 		}
 	})

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tallyhoe/verdict/internal/front"
 	"github.com/tallyhoe/verdict/internal/model/request"
 )
 
@@ -43,7 +44,7 @@ func TestEachReadInABundleUsesCredit(t *testing.T) {
 	c := r.dialTagged()
 	r.stall("a", true)
 	c.send(times(50, "GET a")...)
-	eventually(t, "50 reads are outstanding", func() bool { return r.gate.outstanding.Load() == 50 })
+	eventually(t, "50 reads are outstanding", func() bool { return r.Flow().Outstanding == 50 })
 	r.stall("a", false)
 	c.wantInAnyOrder(1, times(50, "nil")...)
 }
@@ -68,11 +69,11 @@ func TestEachReadInARefusedBundleIsRefused(t *testing.T) {
 func TestABacklogThatTakesManyStepsIsAnsweredWithoutFurtherInput(t *testing.T) {
 	const reads = 1000
 	r := start(t)
-	c, value := r.dialTagged(), strings.Repeat("x", 5*stepOutput/reads)
+	c, value := r.dialTagged(), strings.Repeat("x", 5*front.StepOutput/reads)
 	r.dial().expect("SET a "+value, "OK")
 	r.stall("a", true)
 	c.send(times(reads, "GET a")...)
-	eventually(t, "the reads are outstanding", func() bool { return r.gate.outstanding.Load() == reads })
+	eventually(t, "the reads are outstanding", func() bool { return r.Flow().Outstanding == reads })
 	r.stall("a", false)
 	c.wantInAnyOrder(1, times(reads, value)...)
 }

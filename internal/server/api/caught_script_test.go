@@ -2,109 +2,13 @@ package api
 
 import (
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
-	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/model/request"
-	"github.com/tallyhoe/verdict/internal/model/syntax"
 )
-
-func TestPlainScriptsStayCaughtThoughTheirInputRunsOutForAMoment(t *testing.T) {
-	const elected = time.Second
-	c := &conn{server: new(Server)}
-	c.server.elections.note(&cluster.Map{Groups: []cluster.Group{{Leader: 1, Term: 3}}}, election{elected, leastTimeout})
-	c.now, c.intake.behindSince, c.calls = elected+leastTimeout, elected-1, 1
-	for _, name := range []string{"eval", "eval", "set"} {
-		var err error
-		c.client.command, err = lookup([][]byte{[]byte(name), nil, nil})
-		must(t, err)
-		r := request.Request{Kind: request.Write, Write: command.NewVoid(outcome.Cancelled)}
-		if taken := c.takeUnread(&r, wait); taken != (name == "eval") {
-			t.Errorf("%s is read without credit: %v", name, taken)
-		}
-		c.intake.behindSince = c.now
-	}
-}
-
-func TestNewScriptsAreNotCaughtOnceABacklogHasBeenServedInTime(t *testing.T) {
-	const elected = time.Second
-	c := &conn{server: new(Server)}
-	c.server.elections.note(&cluster.Map{Groups: []cluster.Group{{Leader: 1, Term: 3}}}, election{elected, leastTimeout})
-	c.now, c.intake.behindSince, c.calls = elected+1, elected-1, 1 // each is read while the last is open
-	c.client.command, _ = lookup([][]byte{[]byte("eval"), nil, nil})
-	for _, want := range []uint64{3, 3, 0} {
-		r := request.Request{Kind: request.Write, Write: command.NewVoid(outcome.Cancelled)}
-		if c.takeUnread(&r, take); r.CaughtBy != want {
-			t.Errorf("a script is caught by term %d, want %d", r.CaughtBy, want)
-		}
-		c.intake.behindSince = c.now
-	}
-}
-
-const loopingScript = "for i = 1, 60000 do end"
-
-// behindAtAnElection returns a connection that had input unread at an election, and a function that has it read a plain script so long afterwards.
-func behindAtAnElection(t *testing.T) (*conn, func(source string, after time.Duration, next decision) (caught bool)) {
-	const elected = time.Second
-	c := &conn{server: new(Server)}
-	c.server.elections.note(&cluster.Map{Groups: []cluster.Group{{Leader: 1, Term: 3}}}, election{elected, leastTimeout})
-	c.intake.behindSince, c.calls = elected-1, 1
-	return c, func(source string, after time.Duration, next decision) bool {
-		words := [][]byte{[]byte("eval"), []byte(source), []byte("1"), []byte("n")}
-		w, err := syntax.Named(words[0]).Write(nil, words)
-		must(t, err)
-		c.client.command, _ = lookup(words)
-		c.now = elected + after
-		r := request.Request{Kind: request.Write, Write: w}
-		c.takeUnread(&r, next)
-		return r.CaughtBy != 0
-	}
-}
-
-func TestAnElectionCatchesAScriptWhateverItsSource(t *testing.T) {
-	for _, source := range []string{
-		"local s = 'x' " + strings.Repeat("s = s..s ", 17) + strings.Repeat("s = s:upper() ", 50),
-		"return redis.call('COPY', KEYS[1], KEYS[2], 'REPLACE')",
-		loopingScript,
-		"while(true)do end",
-		"repeat until false",
-		"local function f() return f() end f()",
-		"return #ARGV[1]:rep(1e6)",
-		"return cjson.decode(redis.call('GET', KEYS[1]))",
-		strings.Repeat("redis.call('INCR', KEYS[1]) ", 500),
-	} {
-		for _, after := range []time.Duration{leastTimeout, 4 * leastTimeout} {
-			if _, read := behindAtAnElection(t); !read(source, after, wait) {
-				t.Errorf("%.60q is not caught %v after the election", source, after)
-			}
-		}
-	}
-}
-
-func TestScriptsStayCaughtWhileOneThatHadNoCreditIsOpen(t *testing.T) {
-	c, read := behindAtAnElection(t)
-	for i := range 5 {
-		if !read(loopingScript, leastTimeout, wait) {
-			t.Fatalf("script %d is not caught", i)
-		}
-		c.intake.behindSince = c.now
-	}
-}
-
-func TestScriptsStayCaughtAtANodeThatGetsToThemLate(t *testing.T) {
-	c, read := behindAtAnElection(t)
-	if !read(loopingScript, 4*leastTimeout, take) {
-		t.Error("a script that has waited since the election is not caught")
-	}
-	c.intake.behindSince = c.now
-	if read(loopingScript, 4*leastTimeout, take) {
-		t.Error("a script is caught after the node has caught up")
-	}
-}
 
 func TestScriptsBehindACancelledOneAreCaught(t *testing.T) {
 	r := start(t)
@@ -117,7 +21,7 @@ func TestScriptsBehindACancelledOneAreCaught(t *testing.T) {
 	c := r.dial()
 	c.expect("PING", "PONG")
 	m := cluster.Map{Groups: slices.Repeat([]cluster.Group{{Leader: 1, Term: 99}}, testGroups)}
-	r.elections.note(&m, election{r.uptime(), time.Hour})
+	r.elect(&m, time.Hour)
 	c.expect("EVAL while(true)do(f)()end 1 a", "-NOTREADY …")
 	c.expect("EVAL while(true)do(f)()end 1 a", "-NOTREADY …")
 	r.with(func() {
@@ -129,10 +33,9 @@ func TestScriptsBehindACancelledOneAreCaught(t *testing.T) {
 
 func TestAScriptThatIsReadWithoutALeaderIsCaughtByWhicheverTermComes(t *testing.T) {
 	r := start(t)
-	r.editMap(func(m *cluster.Map) { m.Groups[cluster.GroupOf(cluster.Slot([]byte("a")), testGroups)].Leader = 0 })
-	eventually(t, "the server has that map", func() bool {
-		return slices.ContainsFunc(r.latest.Load().Groups, func(g cluster.Group) bool { return g.Leader == 0 })
-	})
+	m := testMap()
+	m.Groups[cluster.GroupOf(cluster.Slot([]byte("a")), testGroups)].Leader = 0
+	r.Adopt(m)
 	caught := make(chan uint64, 1)
 	r.with(func() {
 		r.override = func(r *request.Request) {

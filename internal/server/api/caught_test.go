@@ -24,10 +24,16 @@ func TestWritesWithIDsThatAnElectionCatchesUnreadAreReadWithoutCredit(t *testing
 	r.waitUnread(2)
 
 	// The timeout is not in the map, where it would raise the credit.
-	m := *r.latest.Load()
+	m := *testMap()
 	m.Groups = append([]cluster.Group(nil), m.Groups...)
 	m.Groups[cluster.GroupOf(cluster.Slot([]byte("a")), testGroups)].Term++
-	r.elections.note(&m, election{r.uptime(), 3 * time.Second})
+	r.elect(&m, 3*time.Second)
 	eventually(t, "all but the plain writes are submitted", func() bool { return r.get(&r.submitted) == plain+writes })
 	r.stall("a", false)
+}
+
+// elect has the server hear of m's leaders, with an election timeout that is not in the map.
+func (r *rig) elect(m *cluster.Map, timeout time.Duration) {
+	r.ElectionTimeout = timeout
+	r.Adopt(m)
 }

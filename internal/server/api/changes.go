@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/core/feed"
+	"github.com/tallyhoe/verdict/internal/front"
+	"github.com/tallyhoe/verdict/internal/front/wording"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/request"
@@ -75,8 +77,8 @@ func changes(c *conn, args [][]byte) error {
 		return err
 	}
 	tag, _ := cluster.Tag(args[1])
-	f := &follower{server: c.server, group: c.groupOf(slot), page: command.Page{Tag: bytes.Clone(tag), Count: maxScanCount}}
-	f.clusterID = c.clusterMap().Cluster
+	f := &follower{server: c.server, group: c.GroupOf(slot), page: command.Page{Tag: bytes.Clone(tag), Count: maxScanCount}}
+	f.clusterID = c.ClusterMap().Cluster
 	from, err := parseCursor(string(args[2]), f.clusterID, f.group)
 	if err == nil {
 		err = f.parseOptions(args[3:])
@@ -90,16 +92,16 @@ func changes(c *conn, args [][]byte) error {
 		room = command.PageBytes
 	}
 
-	c.barrier()
-	k := c.newPageCall(f.group, command.NewPage(nil, command.Changes, f.page), room, f.form)
-	k.state, k.block = running, f.block
-	f.limit, f.waited, f.unblock = k.reserve, k.waited(), c.unblock
-	c.admit(k)
+	c.Barrier()
+	k := c.NewPageCall(f.group, command.NewPage(nil, command.Changes, f.page), room, f.form)
+	k.Block = f.block
+	f.limit, f.waited, f.unblock = k.Reserve, k.Waited(), c.unblock
+	c.StartAside(k)
 	go func() {
 		// If the first change is too large, the pipeline finds room and runs the query once more.
-		r := k.request()
+		r := k.Request()
 		page, served := f.run()
-		if c.revoked.Load() { // the page may hold what has changed since
+		if c.Revoked.Load() { // the page may hold what has changed since
 			page, served = nil, false
 		}
 		f.server.feedShare.pay(pageTime+time.Duration(len(page))*pageByteTime, 1)
@@ -111,7 +113,7 @@ func changes(c *conn, args [][]byte) error {
 		k.Finished(r)
 	}()
 	if from == feed.Now {
-		c.barrier()
+		c.Barrier()
 	}
 	return nil
 }
@@ -166,7 +168,7 @@ func (f *follower) run() (page feed.Page, served bool) {
 	}
 }
 
-func (f *follower) mustEnd() bool { return f.server.stopping.Load() || isClosed(f.unblock) }
+func (f *follower) mustEnd() bool { return f.server.Stopping.Load() || isClosed(f.unblock) }
 
 // readReplica reads on until it finds a change, or the end of the feed.
 func (f *follower) readReplica() (page feed.Page, served bool) {
@@ -190,7 +192,7 @@ func (f *follower) readReplica() (page feed.Page, served bool) {
 // readFeed makes one linearizable read of a group's feed.
 func (s *Server) readFeed(g cluster.GroupID, p command.Page, limit int, waited time.Duration) (page feed.Page, served bool) {
 	done := make(awaited, 1)
-	r := &request.Request{Kind: request.Read, Group: g, Slot: noSlot, Waited: waited, Owner: done, Query: command.NewPage(nil, command.Changes, p)}
+	r := &request.Request{Kind: request.Read, Group: g, Slot: front.NoSlot, Waited: waited, Owner: done, Query: command.NewPage(nil, command.Changes, p)}
 	r.Query.SetLimit(limit)
 	s.backend.Submit([]*request.Request{r})
 	<-done
@@ -202,17 +204,17 @@ type awaited chan struct{}
 
 func (a awaited) Finished(*request.Request) { a <- struct{}{} }
 
-func (f *follower) form(dst []byte, k *call) []byte {
-	r := k.request()
-	if err := readFailure(r); err != "" {
-		return appendFailure(dst, err)
+func (f *follower) form(dst []byte, k *front.Call) []byte {
+	r := k.Request()
+	if err := front.ReadFailure(r); err != "" {
+		return wording.AppendFailure(dst, err)
 	}
 	page := feed.Page(r.Items.First().Value)
 	if !page.Valid() || page.Status() == feed.Trimmed {
-		return appendFailure(dst, errTrimmed)
+		return wording.AppendFailure(dst, errTrimmed)
 	}
 	if page.Status() == feed.Fetching { // an empty page would say that the reader has missed nothing
-		return appendFailure(dst, errUnfetched)
+		return wording.AppendFailure(dst, errUnfetched)
 	}
 	count := 0
 	for range page.Changes().All() {
@@ -222,7 +224,7 @@ func (f *follower) form(dst []byte, k *call) []byte {
 	for change := range page.Changes().All() {
 		value, hasValue := change.Value()
 		dst = resp.AppendBulk(resp.AppendBulk(resp.AppendArray(dst, 4), change.Kind().String()), change.Key())
-		dst = resp.AppendInt(appendBulkOrNull(dst, k.version, value, hasValue), int64(change.Version()))
+		dst = resp.AppendInt(appendBulkOrNull(dst, k.Version, value, hasValue), int64(change.Version()))
 	}
 	return dst
 }

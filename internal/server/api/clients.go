@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/front"
 	"github.com/tallyhoe/verdict/internal/model/syntax"
 	"github.com/tallyhoe/verdict/internal/network/auth"
 )
@@ -21,15 +22,14 @@ type clientRecord struct {
 	addr, host          string
 	libName, libVersion string
 	opened, active      time.Duration // by the server's uptime
-	command             *spec         // the latest
 }
 
-var noCommand = &spec{name: "NULL"}
+var noCommand = &spec{label: front.Label{Name: "NULL"}}
 
 func newClientRecord(sock net.Conn, now time.Duration) clientRecord {
 	addr := hostAndPort(sock, sock.RemoteAddr())
 	host, _, _ := net.SplitHostPort(addr)
-	return clientRecord{addr: addr, host: host, opened: now, active: now, command: noCommand}
+	return clientRecord{addr: addr, host: host, opened: now, active: now}
 }
 
 // hostAndPort gives either end of a Unix socket as PATH:0, as Redis does.
@@ -40,10 +40,10 @@ func hostAndPort(sock net.Conn, end net.Addr) string {
 	return fmt.Sprint(sock.LocalAddr(), ":0")
 }
 
-func (r *clientRecord) noteCommand(s *spec, now time.Duration) {
-	r.active = now
+func (c *conn) noteCommand(s *spec) {
+	c.client.active = c.Now
 	if s != nil {
-		r.command = s
+		c.Command = &s.label
 	}
 }
 
@@ -58,8 +58,6 @@ func (r *clientRecord) noteLibrary(attribute, value []byte) {
 		r.libVersion = string(value)
 	}
 }
-
-func (s *session) addrAndName() (addr, name string) { return s.client.addr, s.name }
 
 func (s *session) caller() auth.Caller {
 	return auth.Caller{User: cmp.Or(s.credential.Name(), auth.DefaultUser), Addr: s.client.addr}
@@ -77,13 +75,13 @@ func (c *conn) appendLine(dst []byte) []byte {
 	}
 	return fmt.Appendf(dst, "id=%d addr=%s laddr=%s fd=-1 name=%s age=%d idle=%d flags=%s db=0 sub=0 psub=0 ssub=0 multi=%d "+
 		"qbuf=0 qbuf-free=%d argv-mem=0 multi-mem=0 obl=0 oll=%d omem=%d tot-mem=%d events=r cmd=%s user=%s redir=-1 resp=%d lib-name=%s lib-ver=%s\n",
-		c.id, r.addr, hostAndPort(c.rawSock, c.rawSock.LocalAddr()), c.name, (now-r.opened)/time.Second, (now-r.active)/time.Second, flags, queued,
-		c.account.input, c.calls, c.out.unsent(), c.account.held+c.account.input, r.command.name, c.caller().User, c.version, r.libName, r.libVersion)
+		c.ID, r.addr, hostAndPort(c.rawSock, c.rawSock.LocalAddr()), c.name, (now-r.opened)/time.Second, (now-r.active)/time.Second, flags, queued,
+		c.Account.Input, c.Owed(), c.Out.Unsent(), c.Account.Held+c.Account.Input, c.Command.Name, c.caller().User, c.Version, r.libName, r.libVersion)
 }
 
 // CLIENT INFO
 func clientInfo(c *conn, _ [][]byte) error {
-	c.reply(func(dst []byte) []byte { return c.version.AppendText(dst, string(c.appendLine(nil))) })
+	c.Reply(func(dst []byte) []byte { return c.Version.AppendText(dst, string(c.appendLine(nil))) })
 	return nil
 }
 
@@ -93,9 +91,9 @@ func clientList(c *conn, args [][]byte) error {
 	if err != nil {
 		return err
 	}
-	s, version := c.server, c.version
+	s, version := c.server, c.Version
 	// The list takes each connection's mutex, so it cannot be made while holding one.
-	return c.replyLater(sizeOf(args), int(s.budget.conns.Load())*clientLineRoom, func(dst []byte) []byte {
+	return c.replyLater(front.SizeOf(args), int(s.Budget.Conns.Load())*clientLineRoom, func(dst []byte) []byte {
 		return version.AppendText(dst, s.listClients(wanted))
 	})
 }
@@ -127,11 +125,11 @@ func parseClientFilter(args [][]byte) (wanted func(id int64) bool, err error) {
 func (s *Server) listClients(wanted func(id int64) bool) string {
 	var conns []*conn
 	s.eachConn(func(c *conn) {
-		if wanted(c.id) {
+		if wanted(c.ID) {
 			conns = append(conns, c)
 		}
 	})
-	slices.SortFunc(conns, func(a, b *conn) int { return cmp.Compare(a.id, b.id) })
+	slices.SortFunc(conns, func(a, b *conn) int { return cmp.Compare(a.ID, b.ID) })
 	var lines []byte
 	for _, c := range conns {
 		c.mu.Lock()

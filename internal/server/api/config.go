@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/tallyhoe/verdict/internal/front/wording"
 	"github.com/tallyhoe/verdict/internal/model/syntax"
 	"github.com/tallyhoe/verdict/internal/network/resp"
 )
@@ -30,8 +31,8 @@ func configGet(c *conn, args [][]byte) error {
 			found = append(found, p.name, fmt.Sprint(p.value))
 		}
 	}
-	c.reply(func(dst []byte) []byte {
-		dst = c.version.AppendMap(dst, len(found)/2)
+	c.Reply(func(dst []byte) []byte {
+		dst = c.Version.AppendMap(dst, len(found)/2)
 		for _, word := range found {
 			dst = resp.AppendBulk(dst, word)
 		}
@@ -61,6 +62,6 @@ func configSet(c *conn, args [][]byte) error {
 	}
 	c.caller().LogAction(c.server.cfg.Logger, "config set", bytes.Join(args[2:], []byte(" ")))
 	setting.Store(n)
-	c.reply(appendOK)
+	c.Reply(wording.AppendOK)
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/front"
 	"github.com/tallyhoe/verdict/internal/sys/heap"
 	"github.com/tallyhoe/verdict/internal/sys/reactor"
 )
@@ -157,26 +158,15 @@ func (m *workMutex) Unlock() {
 	m.Mutex.Unlock()
 }
 
-// copyStep is the most that is copied at once. Nothing can interrupt a
-// copy, so while the collector waits to stop the world, all else waits for it too.
-const copyStep = 256 << 10
-
-func appendInSteps(dst, src []byte) []byte {
-	for step := range slices.Chunk(src, copyStep) {
-		dst = append(dst, step...)
-	}
-	return dst
-}
-
 // grow is [slices.Grow] for large buffers. That would copy and clear them without a pause.
 func grow(buf []byte, n int) []byte {
 	need := len(buf) + n
-	if need <= cap(buf) || need <= copyStep {
+	if need <= cap(buf) || need <= front.CopyStep {
 		return slices.Grow(buf, n)
 	}
 	size := max(need, cap(buf)+cap(buf)/4)
-	if n > largeReply {
-		return appendInSteps(heap.Buffer(size), buf)
+	if n > front.LargeReply {
+		return front.AppendInSteps(heap.Buffer(size), buf)
 	}
-	return appendInSteps(make([]byte, 0, size), buf)
+	return front.AppendInSteps(make([]byte, 0, size), buf)
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/front"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/flow"
 )
@@ -16,7 +17,7 @@ const smallTrust = 100
 
 // startNarrow returns a rig that grants little, and for which a group waits only if it has no leader.
 func startNarrow(t *testing.T) *rig {
-	return start(t, func(s *Server) { s.gate.setUp(smallTrust); s.cfg.ElectionTimeout = 2 * testTimeout })
+	return start(t, func(s *Server) { s.Gate.SetUp(smallTrust); s.cfg.ElectionTimeout = 2 * testTimeout })
 }
 
 func (r *rig) dialWithCredit() *client {
@@ -35,7 +36,7 @@ func (r *rig) waitUnread(conns int) {
 		r.eachConn(func(c *conn) {
 			c.mu.Lock()
 			defer c.mu.Unlock()
-			if c.readerWaits && c.intake.waitingSince != 0 {
+			if c.ReaderWaits && c.Waits().Credit {
 				n++
 			}
 		})
@@ -214,9 +215,9 @@ func TestOnlyAConnectionThatResendsIsShed(t *testing.T) {
 
 // Other clients hold all the room that they may, and two groups wait.
 func TestAClientThatKeepsItsCreditHasRoomAtTheHardLimit(t *testing.T) {
-	r := start(t, func(s *Server) { s.cfg.ElectionTimeout, s.budget.maxWait = 2*testTimeout, 2*testTimeout })
+	r := start(t, func(s *Server) { s.cfg.ElectionTimeout, s.Budget.MaxWait = 2*testTimeout, 2*testTimeout })
 	c, other := r.dialWithCredit(), r.dial()
-	r.holdForOthers(t, r.budget.bytes(forAnswers))
+	r.holdForOthers(t, r.Budget.Bytes(front.ForAnswers))
 	large := " FAILFAST SET " + keyOf(2) + " " + strings.Repeat("v", 20_000)
 	other.send("REQ " + testID(1) + large)
 	r.waitFull(1)

@@ -6,6 +6,8 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/front"
+	"github.com/tallyhoe/verdict/internal/front/wording"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/lease"
@@ -63,7 +65,7 @@ func (c *conn) parseGroup(word []byte) (cluster.GroupID, error) {
 	if err := c.needNode(); err != nil {
 		return 0, err
 	}
-	g, err := parseBelow(word, int64(c.server.groups))
+	g, err := parseBelow(word, int64(c.server.Groups))
 	return cluster.GroupID(g), err
 }
 
@@ -74,11 +76,11 @@ func encodedClock(c *conn, args [][]byte) error {
 		return err
 	}
 	if c.proxy == nil {
-		c.barrier() // results are encoded from now on
-		c.proxy, c.encodesResults = new(proxyClock), true
+		c.Barrier() // results are encoded from now on
+		c.proxy, c.EncodesResults = new(proxyClock), true
 	}
 	c.proxy.sample(theirs, arrival.Now())
-	c.reply(func(dst []byte) []byte { return resp.AppendInt(dst, arrival.Elapsed().Milliseconds()) })
+	c.Reply(func(dst []byte) []byte { return resp.AppendInt(dst, arrival.Elapsed().Milliseconds()) })
 	return nil
 }
 
@@ -93,7 +95,7 @@ func (s *session) maxCommand() int {
 func encodedWriteAlone(*conn, [][]byte) error { return errNoClock }
 
 // REQ id … ENCODED WRITE group room write [ms]
-func (c *conn) startEncodedWrite(args [][]byte, a attempt) error {
+func (c *conn) startEncodedWrite(args [][]byte, a front.Attempt) error {
 	if c.proxy == nil || len(args) > 6 {
 		return errNoClock
 	}
@@ -107,26 +109,26 @@ func (c *conn) startEncodedWrite(args [][]byte, a attempt) error {
 		end, err = parseProxyTime(args[5])
 	}
 	if err == nil {
-		err = syntax.CheckWrite(args[4], g, c.server.groups, c.level())
+		err = syntax.CheckWrite(args[4], g, c.server.Groups, c.level())
 	}
-	if err == nil && (!hasSoundReplies(args[4]) || command.Write(args[4]).HasPartWith(a.id)) {
+	if err == nil && (!hasSoundReplies(args[4]) || command.Write(args[4]).HasPartWith(a.ID)) {
 		err = syntax.ErrEncoding
 	}
 	if err == nil {
-		err = c.refuseIfWaiting(g, a)
+		err = c.RefuseIfWaiting(g, a)
 	}
 	if err == nil {
-		err = c.claim(int(room), forCommands)
+		err = c.Claim(int(room), front.ForCommands)
 	}
 	if err != nil {
 		return err
 	}
-	k := c.newCall(len(args[4]), verdictForm)
-	k.slot, _ = cluster.SlotRange(g, c.server.groups)
-	k.buf, k.reserve = append(k.buf, args[4]...), int(room)
-	k.request().ResponseRoom, k.request().Proxied = int32(room), true
+	k := c.NewCall(len(args[4]), front.VerdictForm)
+	k.Slot, _ = cluster.SlotRange(g, c.server.Groups)
+	k.Buf, k.Reserve = append(k.Buf, args[4]...), int(room)
+	k.Request().ResponseRoom, k.Request().Proxied = int32(room), true
 	if len(args) == 6 {
-		k.request().Lease = c.proxy.leaseUntil(end)
+		k.Request().Lease = c.proxy.leaseUntil(end)
 	}
 	c.startWrite(k, a)
 	return nil
@@ -151,36 +153,28 @@ func hasSoundReplies(w command.Write) bool {
 	return true
 }
 
-// appendEncodedResult appends the head of r's reply, and then what r has of its body or transcript.
-func appendEncodedResult(dst []byte, r *request.Request, tellsWon bool) []byte {
-	var small [32]byte
-	reply := r.Reply()
-	reply.Misleads = reply.Misleads && tellsWon // a proxy of an earlier release lacks those codes
-	return resp.AppendBulk(dst, reply.Append(small[:0]))
-}
-
 // ENCODED DATE group, whose reply is the date that this node would give a write. It
 // is a question without an ID, which gets one as a write would, and writes nothing.
 func encodedDate(c *conn, args [][]byte) error {
 	g, err := c.parseGroup(args[2])
 	if err == nil {
-		err = c.refuseIfWaiting(g, attempt{})
+		err = c.RefuseIfWaiting(g, front.Attempt{})
 	}
 	if err != nil {
 		return err
 	}
-	k := c.newCall(0, dateForm)
-	k.slot, _ = cluster.SlotRange(g, c.server.groups)
-	r := k.request()
+	k := c.NewCall(0, dateForm)
+	k.Slot, _ = cluster.SlotRange(g, c.server.Groups)
+	r := k.Request()
 	r.Kind, r.Group, r.Term = request.Fate, g, math.MaxInt64
 	c.start(k)
 	return nil
 }
 
-func dateForm(dst []byte, k *call) []byte {
-	r := k.request()
+func dateForm(dst []byte, k *front.Call) []byte {
+	r := k.Request()
 	if r.Outcome.Status == outcome.Unknown {
-		return appendFailure(dst, errRefused)
+		return wording.AppendFailure(dst, front.ErrRefused)
 	}
 	return resp.AppendBulk(dst, strconv.FormatInt(r.ID.Time(), 10))
 }
@@ -190,21 +184,21 @@ func encodedRead(c *conn, args [][]byte) error {
 	q := command.Query(args[3])
 	g, err := c.parseGroup(args[2])
 	if err == nil {
-		err = syntax.CheckQuery(q, g, c.server.groups, c.level())
+		err = syntax.CheckQuery(q, g, c.server.Groups, c.level())
 	}
 	if err != nil {
 		return err
 	}
 	if q.IsPage() {
-		c.start(c.newPageCall(g, q, min(q.Limit(), command.PageBytes), encodedItemsForm))
+		c.start(c.NewPageCall(g, q, min(q.Limit(), command.PageBytes), encodedItemsForm))
 		return nil
 	}
 	if !q.HasKeys() {
 		return c.startEncodedSurvey(g, q)
 	}
-	slot, _ := cluster.SlotRange(g, c.server.groups)
+	slot, _ := cluster.SlotRange(g, c.server.Groups)
 	if q.Kind() == command.Evaluated {
-		c.start(c.newEvaluatedRead(slot, q, encodedItemsForm))
+		c.start(c.NewEvaluatedRead(slot, q, encodedItemsForm))
 		return nil
 	}
 	keys, values := make([][]byte, 0, 8), 0
@@ -217,7 +211,7 @@ func encodedRead(c *conn, args [][]byte) error {
 	if len(keys) == 0 {
 		return syntax.ErrEncoding
 	}
-	c.start(c.newRead(slot, keys[:values], keys[values:], encodedItemsForm))
+	c.start(c.NewRead(slot, keys[:values], keys[values:], encodedItemsForm))
 	return nil
 }
 
@@ -231,21 +225,21 @@ func (c *conn) startEncodedSurvey(g cluster.GroupID, q command.Query) error {
 		}
 		room = int(count) * command.MaxKey
 	}
-	if err := c.claim(room, forCommands); err != nil {
+	if err := c.Claim(room, front.ForCommands); err != nil {
 		return err
 	}
-	k := c.newCall(room, encodedItemsForm)
-	k.buf, k.reserve = append(k.buf, q...), room
-	r := k.request()
-	r.Kind, r.Group, r.Query = request.Read, g, k.buf
+	k := c.NewCall(room, encodedItemsForm)
+	k.Buf, k.Reserve = append(k.Buf, q...), room
+	r := k.Request()
+	r.Kind, r.Group, r.Query = request.Read, g, k.Buf
 	c.start(k)
 	return nil
 }
 
 // encodedItemsForm gives no items if they are too large.
-func encodedItemsForm(dst []byte, k *call) []byte {
-	if k.request().Refused {
-		return appendFailure(dst, errRefused)
+func encodedItemsForm(dst []byte, k *front.Call) []byte {
+	if k.Request().Refused {
+		return wording.AppendFailure(dst, front.ErrRefused)
 	}
-	return resp.AppendBulk(dst, []byte(k.request().Items))
+	return resp.AppendBulk(dst, []byte(k.Request().Items))
 }

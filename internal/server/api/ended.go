@@ -3,8 +3,6 @@ package api
 import (
 	"time"
 
-	"github.com/tallyhoe/verdict/internal/model/cluster"
-	"github.com/tallyhoe/verdict/internal/model/request"
 	"github.com/tallyhoe/verdict/internal/network/socket"
 )
 
@@ -31,7 +29,7 @@ func (c *conn) noteEnd() {
 		c.arrivals.InputEnded()
 	}
 	s := c.server
-	if c.calls == 0 && c.out.unsent() == 0 || s.stopping.Load() {
+	if c.Owed() == 0 && c.Out.Unsent() == 0 || s.Stopping.Load() {
 		return
 	}
 	p := &s.places
@@ -52,12 +50,12 @@ func (c *conn) noteEnd() {
 // noteHangUp is for a reader that waits, and so cannot come to the end of its input.
 // The socket of a broken connection is closed, and the kernel can no longer be asked about it.
 func (c *conn) noteHangUp() {
-	if c.broken || socket.Inspect(c.rawSock).Peer() > socket.Open {
+	if c.Broken || socket.Inspect(c.rawSock).Peer() > socket.Open {
 		c.noteEnd()
 	} else if !isClosed(c.inputOver) && socket.Inspect(c.rawSock).Unread()+c.lookahead.Len() >= hidesHangUp {
 		// Only a reply can show if the client is still there, and a block sends none.
 		c.endBlocks()
-		c.mayHaveLeft = true
+		c.MayHaveLeft = true
 	}
 }
 
@@ -82,7 +80,10 @@ func isClosed(ch <-chan struct{}) bool {
 }
 
 // movement rises with each reply, and with each part of one that the client takes.
-func (c *conn) movement() int64 { return c.out.appended + c.traffic.Load() - int64(c.undelivered()) }
+func (c *conn) movement() int64 {
+	appended, _ := c.Out.Progress()
+	return appended + c.traffic.Load() - int64(c.undelivered())
+}
 
 // makeRoom gives up ended connections until at most limit places are taken, or none is left.
 func (p *places) makeRoom(limit int) {
@@ -109,7 +110,7 @@ func (s *Server) sweep() {
 			p.mu.Unlock()
 			return
 		}
-		excess := s.budget.all.Load() + int64(p.ended.Len())*endedCost - s.budget.total
+		excess := s.Budget.All.Load() + int64(p.ended.Len())*endedCost - s.Budget.Total
 		var oldest []*conn
 		for e := p.ended.Front(); e != nil && excess > 0; e = e.Next() {
 			oldest = append(oldest, e.Value.(*conn))
@@ -117,7 +118,7 @@ func (s *Server) sweep() {
 		p.mu.Unlock()
 
 		for _, c := range oldest {
-			if excess > 0 && !s.stopping.Load() {
+			if excess > 0 && !s.Stopping.Load() {
 				excess -= c.giveUpIfStalled()
 			}
 		}
@@ -138,28 +139,5 @@ func (c *conn) giveUpIfStalled() int64 {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.giveUp(c)
-	return endedCost + c.account.all()
+	return endedCost + c.Account.All()
 }
-
-// withdraw takes back the requests of a connection that has been given up. It begins no
-// call after this, so no write takes effect in place of an earlier one that was withdrawn.
-func (p *pipeline) withdraw() {
-	p.withdrawn, p.broken, p.quit = true, true, true
-	for g := range cluster.GroupID(64 * len(p.usedGroups)) {
-		if p.usedGroups.has(g) {
-			p.batch = append(p.batch, request.Withdrawal(g, p.id))
-		}
-	}
-}
-
-// A groupSet has a bit for each group.
-type groupSet []uint64
-
-func (s *groupSet) add(g cluster.GroupID) {
-	for len(*s) <= int(g/64) {
-		*s = append(*s, 0)
-	}
-	(*s)[g/64] |= 1 << (g % 64)
-}
-
-func (s groupSet) has(g cluster.GroupID) bool { return s[g/64]&(1<<(g%64)) != 0 }

@@ -42,7 +42,7 @@ func TestConnectionsThatAreGivenUpLeaveNothingBehindAndKeepTheirOrder(t *testing
 	r.shareFiles(1 << 10)
 	c := r.dial()
 	c.expect("PING", "PONG")
-	eventually(t, "the others are forgotten", func() bool { return r.budget.conns.Load() == 1 && r.placesTaken() == 1 })
+	eventually(t, "the others are forgotten", func() bool { return r.Budget.Conns.Load() == 1 && r.placesTaken() == 1 })
 	for i := range senders * each {
 		if got := c.do(fmt.Sprintf("GET {a}%d.%d", i/each, i%each)); got != "nil" && !strings.HasPrefix("0123456789", got) {
 			t.Errorf("a connection's writes left %q", got)

@@ -105,7 +105,7 @@ func TestTheOldestEndedConnectionGivesUpItsPlaceAndRunsNothingMore(t *testing.T)
 
 func TestEndedConnectionsAreGivenUpWhenMemoryIsShort(t *testing.T) {
 	const hangUps, room = 100, 1 << 20
-	r := start(t, func(s *Server) { s.budget.total = room })
+	r := start(t, func(s *Server) { s.Budget.Total = room })
 	r.stall("a", true)
 	var clients []*client
 	for i := range hangUps {
@@ -128,13 +128,13 @@ func TestEndedConnectionsAreGivenUpWhenTheirInputFillsMemory(t *testing.T) {
 		t.Skip("only Linux tells of a hang-up behind unread input")
 	}
 	const hangUps, room = 12, 4 << 20
-	r := start(t, func(s *Server) { s.budget.total = room })
+	r := start(t, func(s *Server) { s.Budget.Total = room })
 	r.stall("a", true)
 	for i := range hangUps {
 		r.halfClose("SET a "+strings.Repeat("x", 200<<10), "DBSIZE ALL")
 		r.waitSubmitted(i + 1)
 	}
-	eventually(t, "their memory is freed", func() bool { return r.budget.all.Load() <= room })
+	eventually(t, "their memory is freed", func() bool { return r.Budget.All.Load() <= room })
 }
 
 // The server closes the socket when a reply cannot be sent. The reader waits, and can no longer ask the kernel.

@@ -13,7 +13,7 @@ import (
 func TestEveryErrorInTheSourceHasItsCodeInTheTable(t *testing.T) {
 	text := regexp.MustCompile(`(?:[fF]ailure(?: += |\()|Failf\(|appendFailure\(dst\S*, )"([^"]+)`)
 	found := 0
-	for _, dir := range []string{".", "../proxy", "../../model/syntax"} {
+	for _, dir := range []string{".", "../proxy", "../../front", "../../front/wording", "../../model/syntax"} {
 		paths, _ := filepath.Glob(dir + "/*.go")
 		for _, path := range paths {
 			source, err := os.ReadFile(path)
@@ -28,14 +28,5 @@ func TestEveryErrorInTheSourceHasItsCodeInTheTable(t *testing.T) {
 	}
 	if found < 100 {
 		t.Errorf("only %d errors were found", found)
-	}
-}
-
-func TestNoScriptCanGiveAnErrorThatSpeaksForTheServer(t *testing.T) {
-	for _, r := range refusal.All {
-		ownFailure := r.Code == "ERR" || r.Code == "WRONGTYPE"
-		if text := r.Code + " x"; (shownError(text) == text) != ownFailure {
-			t.Errorf("%q is shown as %q", text, shownError(text))
-		}
 	}
 }

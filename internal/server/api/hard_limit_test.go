@@ -6,13 +6,14 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tallyhoe/verdict/internal/front"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
 // takeAllRoom puts the server at its hard limit, as other connections would, until the result is called.
 func (r *rig) takeAllRoom() (giveBack func()) {
-	r.budget.all.Add(hardLimit)
-	return func() { r.budget.all.Add(-hardLimit) }
+	r.Budget.All.Add(front.HardLimit)
+	return func() { r.Budget.All.Add(-front.HardLimit) }
 }
 
 func TestASmallCommandOfManyWordsIsNotRefusedAtTheHardLimit(t *testing.T) {
@@ -27,7 +28,7 @@ func TestASmallCommandOfManyWordsIsNotRefusedAtTheHardLimit(t *testing.T) {
 
 // Other clients hold all the room, and the write's group elects a leader while the write waits for some.
 func TestALargeWriteHasAPromptVerdictAtTheHardLimit(t *testing.T) {
-	r := start(t, func(s *Server) { s.budget.maxWait = 2 * testTimeout })
+	r := start(t, func(s *Server) { s.Budget.MaxWait = 2 * testTimeout })
 	c := r.dial()
 	defer r.takeAllRoom()()
 	c.send("REQ " + testID(1) + " FAILFAST SET a " + strings.Repeat("v", 20_000))
@@ -37,11 +38,11 @@ func TestALargeWriteHasAPromptVerdictAtTheHardLimit(t *testing.T) {
 			m.Groups[g].Term++
 		}
 	})
-	c.want("-" + string(errNoRoomToRun))
+	c.want("-" + string(front.ErrNoRoomToRun))
 	r.eachConn(func(c *conn) {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		if wait := c.shortage.due + recheckEvery - r.lastElection.Load().at; wait > 2*r.cfg.ElectionTimeout {
+		if wait := c.Waits().Due + front.RecheckEvery; wait > 2*r.cfg.ElectionTimeout {
 			t.Errorf("the write may wait for %v after the election", wait)
 		}
 	})
@@ -49,7 +50,7 @@ func TestALargeWriteHasAPromptVerdictAtTheHardLimit(t *testing.T) {
 }
 
 func TestASmallTransactionOfManyWatchesIsNotRefusedAtTheHardLimit(t *testing.T) {
-	r := start(t, func(s *Server) { s.budget.maxWait = 0 })
+	r := start(t, func(s *Server) { s.Budget.MaxWait = 0 })
 	c := r.dial()
 	defer r.takeAllRoom()()
 	for _, watched := range []int{49, 60, 99} {
@@ -63,7 +64,7 @@ func TestASmallTransactionOfManyWatchesIsNotRefusedAtTheHardLimit(t *testing.T) 
 		for _, key := range keys[:sets] {
 			c.expect("SET "+key+" 1", "QUEUED")
 		}
-		if held := r.budget.all.Load() - hardLimit; held > smallShare {
+		if held := r.Budget.All.Load() - front.HardLimit; held > front.SmallShare {
 			t.Errorf("with %d keys watched, the connection holds %d bytes", watched, held)
 		}
 		c.expect("EXEC", "["+strings.TrimSpace(strings.Repeat("OK ", sets))+"]")
@@ -83,8 +84,8 @@ func TestASmallWatchAndUnreadRepliesFitInAConnectionsShare(t *testing.T) {
 	c.expect("WATCH "+strings.Join(keys[50:], " "), "OK")
 	c.flood(slices.Repeat([]string{"PING"}, 20000)...)
 	r.waitFull(1)
-	if held := r.budget.all.Load() - hardLimit; held > smallShare {
-		t.Errorf("the connection holds %d bytes, and its share is %d", held, smallShare)
+	if held := r.Budget.All.Load() - front.HardLimit; held > front.SmallShare {
+		t.Errorf("the connection holds %d bytes, and its share is %d", held, front.SmallShare)
 	}
 }
 
@@ -102,8 +103,8 @@ func TestUnreadRepliesAndASmallWatchFitInAConnectionsShare(t *testing.T) {
 		commands = append(commands, "WATCH "+strings.Join(keys[:50], " "), "WATCH "+strings.Join(keys[50:], " "))
 		c.flood(append(commands, slices.Repeat([]string{"PING"}, 20000)...)...)
 		r.waitFull(1)
-		if held := r.budget.all.Load() - hardLimit; held > smallShare {
-			t.Errorf("after replies of %d bytes, the connection holds %d, and its share is %d", size, held, smallShare)
+		if held := r.Budget.All.Load() - front.HardLimit; held > front.SmallShare {
+			t.Errorf("after replies of %d bytes, the connection holds %d, and its share is %d", size, held, front.SmallShare)
 		}
 		giveBack()
 	}

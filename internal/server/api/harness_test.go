@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/front"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/model/syntax"
 	"github.com/tallyhoe/verdict/internal/network/resp"
@@ -45,10 +46,11 @@ func start(t testing.TB, adjust ...func(*Server)) *rig {
 
 func startDetached(t testing.TB, adjust ...func(*Server)) *rig {
 	r := &rig{Server: New(Config{Version: "test", ElectionTimeout: 200 * time.Millisecond}), adversary: newAdversary(t)}
-	r.gate.setUp(ampleTrust)
+	r.Gate.SetUp(ampleTrust)
 	for _, f := range adjust {
 		f(r.Server)
 	}
+	r.Options = r.cfg.options(r.uptime)
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	r.addr = l.Addr().String()
@@ -59,13 +61,13 @@ func startDetached(t testing.TB, adjust ...func(*Server)) *rig {
 		ctx, cancel := context.WithTimeout(context.Background(), testTimeout)
 		defer cancel()
 		must(t, errors.Join(r.Shutdown(ctx), <-served))
-		if held := r.budget.held.Load(); held != 0 {
+		if held := r.Budget.Held.Load(); held != 0 {
 			t.Errorf("%d bytes are still charged after the last connection", held)
 		}
-		if g := &r.gate; g.outstanding.Load() != 0 || g.senders.Load() != 0 {
-			t.Errorf("a cost of %d is still outstanding, from %d senders", g.outstanding.Load(), g.senders.Load())
+		if f := r.Flow(); f.Outstanding != 0 || f.Senders != 0 {
+			t.Errorf("a cost of %d is still outstanding, from %d senders", f.Outstanding, f.Senders)
 		}
-		if all, overcommitted := r.budget.all.Load(), r.budget.overcommitted.Load(); all != 0 || overcommitted != 0 {
+		if all, overcommitted := r.Budget.All.Load(), r.Budget.Overcommitted.Load(); all != 0 || overcommitted != 0 {
 			t.Errorf("%d bytes are still counted after the last connection, and %d lent", all, overcommitted)
 		}
 	})
@@ -208,7 +210,7 @@ func (r *rig) full() (n int) {
 	r.eachConn(func(c *conn) {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		if !c.account.hasRoom() || c.readerWaits && c.shortage.latest > 0 && !r.budget.within(forInput) {
+		if !c.Account.HasRoom() || c.ReaderWaits && c.Waits().Room && !r.Budget.Within(front.ForInput) {
 			n++
 		}
 	})
@@ -220,7 +222,7 @@ func (r *rig) calls() (n int) {
 	r.eachConn(func(c *conn) {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		n += c.calls
+		n += c.Owed()
 	})
 	return n
 }

@@ -14,7 +14,7 @@ import (
 // hangUpUnseen has a client send writes to a stalled group until its own machine takes no more, and close.
 func hangUpUnseen(t *testing.T) *rig {
 	t.Parallel()
-	r := start(t, func(s *Server) { s.budget.perConn = 64 << 10 })
+	r := start(t, func(s *Server) { s.Budget.PerConn = 64 << 10 })
 	r.stall("a", true)
 	c := r.dial()
 	c.flood(times(20_000, "SET a "+strings.Repeat("v", 1000))...)
@@ -22,7 +22,7 @@ func hangUpUnseen(t *testing.T) *rig {
 		r.eachConn(func(c *conn) {
 			c.mu.Lock()
 			defer c.mu.Unlock()
-			long = c.mayHaveLeft
+			long = c.MayHaveLeft
 		})
 		return long
 	})
@@ -42,7 +42,7 @@ func TestNoUnreadWriteIsBegunAfterAHangUpThatAStallHasHidden(t *testing.T) {
 		}
 	})
 	r.stall("a", false)
-	eventually(t, "the connection is forgotten", func() bool { return r.budget.conns.Load() == 0 })
+	eventually(t, "the connection is forgotten", func() bool { return r.Budget.Conns.Load() == 0 })
 	if n := r.get(&leased); n > begun {
 		t.Errorf("%d writes had begun before the hang-up, and %d got a lease", begun, n)
 	}

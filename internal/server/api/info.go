@@ -67,7 +67,7 @@ func info(c *conn, args [][]byte) error {
 			parts = append(parts, "# "+section.name+"\r\n"+section.text)
 		}
 	}
-	c.reply(func(dst []byte) []byte { return c.version.AppendText(dst, strings.Join(parts, "\r\n")) })
+	c.Reply(func(dst []byte) []byte { return c.Version.AppendText(dst, strings.Join(parts, "\r\n")) })
 	return nil
 }
 
@@ -75,7 +75,7 @@ type infoSection struct{ name, text string }
 
 func (s *Server) infoSections() []infoSection {
 	mode, clusterEnabled := s.mode()
-	f, held := s.figures(), s.budget.all.Load()
+	f, held := s.figures(), s.Budget.All.Load()
 	var keyspace string
 	if f.Keys > 0 {
 		keyspace = fields("db0", fmt.Sprintf("keys=%d,expires=%d,avg_ttl=0", f.Keys, f.Expiring))
@@ -88,7 +88,7 @@ func (s *Server) infoSections() []infoSection {
 			"process_id", os.Getpid(),
 			"run_id", runID,
 			"uptime_in_seconds", int(time.Since(s.started).Seconds()))},
-		{"Clients", fields("connected_clients", s.budget.conns.Load(), "blocked_clients", 0, "held_bytes", held)},
+		{"Clients", fields("connected_clients", s.Budget.Conns.Load(), "blocked_clients", 0, "held_bytes", held)},
 		{"Memory", fields("used_memory", f.Memory+held, "maxmemory", f.MemoryLimit, "maxmemory_policy", "noeviction")},
 		{"Persistence", fields("loading", 0, "rdb_bgsave_in_progress", 0, "aof_rewrite_in_progress", 0)},
 		{"Stats", fields("total_connections_received", s.lastID.Load(), "total_commands_processed", s.commandsRun.load(), "evicted_keys", 0)},
@@ -106,7 +106,7 @@ func fields(namesAndValues ...any) string {
 // TIME
 func timeOfDay(c *conn, _ [][]byte) error {
 	now := time.Now()
-	c.reply(func(dst []byte) []byte {
+	c.Reply(func(dst []byte) []byte {
 		return resp.AppendBulks(dst, []string{fmt.Sprint(now.Unix()), fmt.Sprint(now.Nanosecond() / 1000)})
 	})
 	return nil

@@ -3,6 +3,7 @@ package api
 import (
 	"testing"
 
+	"github.com/tallyhoe/verdict/internal/front/wording"
 	"github.com/tallyhoe/verdict/internal/model/value"
 	"github.com/tallyhoe/verdict/internal/network/resp"
 )
@@ -13,8 +14,8 @@ func TestEachVersionShowsTheKindsOfCollections(t *testing.T) {
 	for kind, start := range map[value.Kind]string{value.Map: "%1\r\n", value.Set: "~2\r\n", value.Pairs: "*1\r\n*2\r\n"} {
 		reply, _ := value.Cut(value.WithBody(kind, body).Append(nil))
 		for version, want := range map[resp.Version]string{resp.V2: flat, resp.V3: start + typed} {
-			if got := string(appendValue(nil, version, reply)); got != want || len(got) > shownSize(reply) {
-				t.Errorf("kind %d in RESP%d: got %q, want %q in at most %d bytes", kind, version, got, want, shownSize(reply))
+			if got := string(wording.AppendValue(nil, version, reply)); got != want || len(got) > wording.ShownSize(reply) {
+				t.Errorf("kind %d in RESP%d: got %q, want %q in at most %d bytes", kind, version, got, want, wording.ShownSize(reply))
 			}
 		}
 	}

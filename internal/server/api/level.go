@@ -16,6 +16,6 @@ func (c *conn) checkLevel(s *spec) error {
 
 // level returns the cluster's. The node must be attached.
 func (c *conn) level() cluster.Level {
-	m, _ := c.env.backend.Map()
+	m, _ := c.server.backend.Map()
 	return m.CurrentLevel()
 }

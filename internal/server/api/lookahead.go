@@ -6,6 +6,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/front"
 	"github.com/tallyhoe/verdict/internal/network/arrival"
 	"github.com/tallyhoe/verdict/internal/network/auth"
 	"github.com/tallyhoe/verdict/internal/network/socket"
@@ -28,24 +29,24 @@ const (
 )
 
 // mustLook reports whether to read ahead for one of the first two reasons. With flowing set, it has begun to, and input still comes.
-// A client that names its writes needs no watching, and more of its input would only lengthen a backlog.
+// Of a client that needs no watching, more input would only lengthen a backlog.
 func (c *conn) mustLook(flowing bool) bool {
-	watched := c.wrotePlainly || !c.tagged && !c.namesWrites
+	watched := c.NeedsWatching()
 	if !watched && !c.server.cfg.Proxy || c.inputFailed || c.role == auth.Guest {
 		return false
 	}
-	a := &c.account
+	a := &c.Account
 	growth := c.lookahead.Growth(stepAhead)
-	blind := c.lookahead.Size()+growth > mostAhead || a.budget.all.Load()+int64(growth) > a.bytes(forSpeed)
+	blind := c.lookahead.Size()+growth > mostAhead || c.server.Budget.All.Load()+int64(growth) > a.Bytes(front.ForSpeed)
 	c.arrivals.SetBlind(blind)
-	wanted := flowing || watched && c.arrivals.Hidden() || c.isDelayed() && c.arrivals.Pending()
-	return wanted && !blind && a.fits(growth, forSpeed)
+	wanted := flowing || watched && c.arrivals.Hidden() || c.IsDelayed() && c.arrivals.Pending()
+	return wanted && !blind && a.Fits(growth, front.ForSpeed)
 }
 
 // readAhead takes up to most bytes, for which there must be room, and reports whether there were any. It releases
 // the mutex meanwhile, and leaves the read deadline in the past. An error is left for the next read to meet again.
 func (c *conn) readAhead(most int) (brought bool) {
-	c.account.lookahead = int64(c.lookahead.Size() + c.lookahead.Growth(most))
+	c.Account.Lookahead = int64(c.lookahead.Size() + c.lookahead.Growth(most))
 	c.mu.Unlock()
 	c.reading.Leave()
 	c.dateInput() // before later input takes its place
@@ -62,7 +63,7 @@ func (c *conn) readAhead(most int) (brought bool) {
 	c.makeReadsWait(false)
 	c.traffic.Add(int64(taken))
 	c.mu.lockFor(c.reading)
-	c.account.lookahead = int64(c.lookahead.Size())
+	c.Account.Lookahead = int64(c.lookahead.Size())
 	return taken > 0
 }
 

@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tallyhoe/verdict/internal/front/wording"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/model/request"
 	"github.com/tallyhoe/verdict/internal/network/resp"
@@ -11,7 +12,7 @@ import (
 
 func TestAWriteThatCommittedWithoutItsResultSaysSo(t *testing.T) {
 	r := request.Request{Outcome: outcome.Outcome{Status: outcome.Committed}}
-	if reply := string(appendOutcomeResult(nil, resp.V2, &r)); !strings.HasPrefix(reply, "-COMMITTED ") {
+	if reply := string(wording.AppendOutcomeResult(nil, resp.V2, &r)); !strings.HasPrefix(reply, "-COMMITTED ") {
 		t.Errorf("got %q", reply)
 	}
 }

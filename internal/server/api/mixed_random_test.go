@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/front"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
@@ -189,7 +190,7 @@ func playMixedRound(t *testing.T, rnd *rand.Rand) {
 	t.Logf("the budgets are %d and %d", total, perConn)
 	roomy := start(t)
 	r := roomy.startBeside(t, func(s *Server) {
-		s.budget.total, s.budget.perConn, s.budget.stallAfter, s.budget.maxWait = total, perConn, testTimeout, recheckEvery
+		s.Budget.Total, s.Budget.PerConn, s.Budget.StallAfter, s.Budget.MaxWait = total, perConn, testTimeout, front.RecheckEvery
 		s.cfg.ElectionTimeout = 5 * time.Millisecond
 	})
 	var all []*mixedClient

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tallyhoe/verdict/internal/front"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/command"
 )
@@ -17,7 +18,7 @@ func TestPipelineTakesEffectInOrder(t *testing.T) {
 	seed := rand.Uint64()
 	t.Logf("the commands' seed is %d", seed)
 	rnd := rand.New(rand.NewPCG(seed, 0))
-	large := strings.Repeat("x", 2*maxGuess)
+	large := strings.Repeat("x", 2*front.MaxGuess)
 	forms := []string{"GET $1", "GET $1", "GET $2", "MGET $1 $2", "STRLEN $1", "APPEND $1 #", "SET $2 #", "SET $1 #", "DEL $2", "ECHO #", "GET"}
 	var commands []string
 	for i := range 3000 {
@@ -86,7 +87,7 @@ func TestFailFastAndFateKeepTheirPlacesBetweenSequences(t *testing.T) {
 // Each sequence ends at its first read, and the rest of it went through the log in vain.
 func TestSequencesThatEndEarlyGrowShort(t *testing.T) {
 	const pairs = 500
-	r, large := start(t), strings.Repeat("x", 4*minGuess)
+	r, large := start(t), strings.Repeat("x", 4*front.MinGuess)
 	r.dial().expect("SET {a}large "+large, "OK")
 	c := r.dial()
 	r.queueUp(c, slices.Repeat([]string{"INCR a", "GET {a}large"}, pairs)...)
@@ -102,7 +103,7 @@ func TestSequencesThatEndEarlyGrowShort(t *testing.T) {
 func TestRepeatedReadsNeverGoBack(t *testing.T) {
 	r := start(t)
 	writer, reader := r.dial(), r.dial()
-	writer.expect("SET {a}large "+strings.Repeat("x", 2*maxGuess), "OK")
+	writer.expect("SET {a}large "+strings.Repeat("x", 2*front.MaxGuess), "OK")
 	writer.expect("SET {a}n 0", "OK")
 	var seen int
 	for range 50 {
@@ -162,7 +163,7 @@ func TestOneReadIsOneBatch(t *testing.T) {
 
 func TestTaggedRepliesOvertakeAStalledGroup(t *testing.T) {
 	r := start(t)
-	c, large := r.dialTagged(), strings.Repeat("x", 2*maxGuess)
+	c, large := r.dialTagged(), strings.Repeat("x", 2*front.MaxGuess)
 	r.stall("a", true)
 	c.send("SET a 1")
 	c.expect("SET b "+large, "[2 OK]")
@@ -209,7 +210,7 @@ func TestTheNodesToAvoidArePushedFromTheStart(t *testing.T) {
 }
 
 func TestPushesGatherIntoOneWhileTheClientIsNotReading(t *testing.T) {
-	r := start(t, func(s *Server) { s.budget.perConn = 1 << 20 })
+	r := start(t, func(s *Server) { s.Budget.PerConn = 1 << 20 })
 	c := r.dialTagged()
 	const echoes, changes = 32, 1000
 	c.flood(times(echoes, "ECHO "+strings.Repeat("x", 1<<20))...)

@@ -3,44 +3,19 @@ package api
 import (
 	"strings"
 	"sync"
-
-	"github.com/tallyhoe/verdict/internal/front"
-	"github.com/tallyhoe/verdict/internal/model/command"
 )
 
 // This file has what a server does about libraries that resend plain writes. See [front.Stints].
 
-const errResent failure = copyRefused + "it repeats a slow pipeline whose connection was just closed; read the keys, or use ONCE"
-
-// repeatsAbandoned notes a write without an ID, and reports whether it is to be refused. It may release the mutex for a while.
-func (c *conn) repeatsAbandoned(w command.Write) bool {
-	if c.resends && c.server.cfg.Proxy {
-		c.server.noteResendable(c.id, c.client.libName)
-	}
-	if c.tagged {
-		return false
-	}
-	hash, came := uint64(w.Hash()), c.now
-	if !c.repeats.Prepare(hash, c.now, 0) {
-		c.poll(func() bool { return c.repeats.Prepare(hash, c.now, c.now-came) })
-	}
-	return c.repeats.Note(hash, c.now, func(bytes int) bool { return c.account.fits(bytes, forSpeed) })
-}
-
-// endRepeats is for a connection that has sent its last reply.
-func (c *conn) endRepeats() {
+// endPipeline is for a connection that has sent its last reply.
+func (c *conn) endPipeline() {
 	c.mu.Lock()
-	slow, broken := c.repeats.Slow(), c.broken || c.wasReset
+	slow, broken := c.MayBeResent(), c.Broken || c.wasReset
 	c.mu.Unlock()
 	abandoned := slow && (broken || !c.lastRepliesTaken())
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if abandoned {
-		c.repeats.Abandon(c.server.uptime())
-	}
-	c.repeats.Forget()
-	c.repeats = front.Repeats{} // which takes no memory
-	c.post()
+	c.End(c.server.uptime(), abandoned)
 }
 
 // resendsByDefault reports whether a library sends a command again after a lost connection, unless it is told not to.

@@ -4,15 +4,13 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/front"
 	"github.com/tallyhoe/verdict/internal/network/auth"
 )
 
 // revokedLinger is how long a revoked connection has to take the replies to what the cluster already had.
 // Without them, a library would send those writes again.
 const revokedLinger = 5 * time.Second
-
-// The code tells a proxy or a library, which may have a new secret by now, that it can send the command again.
-const errRevoked failure = "NOTREADY this connection's secret or role has been revoked, so the command was not executed; log in again"
 
 // A grant is a role that a connection has had, and the secret that gave it.
 type grant struct {
@@ -22,7 +20,7 @@ type grant struct {
 
 // noteGrant records the present login. Earlier ones count too if commands of theirs may still wait.
 func (c *conn) noteGrant() {
-	if c.calls == 0 && c.tx == nil {
+	if c.Owed() == 0 && c.tx == nil {
 		c.grants = c.grants[:0]
 	}
 	if g := (grant{c.credential, c.role}); !slices.Contains(c.grants, g) {
@@ -48,9 +46,9 @@ func (s *Server) EndRevoked() {
 	lost := func(g grant) bool { return s.cfg.Users.Role(g.credential) < g.role }
 	s.eachConn(func(c *conn) {
 		c.mu.Lock()
-		revoke := slices.ContainsFunc(c.grants, lost) && !c.revoked.Swap(true)
+		revoke := slices.ContainsFunc(c.grants, lost) && !c.Revoked.Swap(true)
 		if revoke {
-			c.quit, c.revokedAt = c.quit || !c.wrotePlainly, s.uptime() // see stop.go
+			c.quit, c.revokedAt = c.quit || !c.WrotePlainly(), s.uptime() // see stop.go
 		}
 		c.mu.Unlock()
 		if !revoke {
@@ -67,9 +65,9 @@ func (s *Server) EndRevoked() {
 
 // awaitTurn is the barrier before a command that acts by itself, and so does not pass [pipeline.run].
 func (c *conn) awaitTurn() error {
-	c.barrier()
-	if c.revoked.Load() {
-		return errRevoked
+	c.Barrier()
+	if c.Revoked.Load() {
+		return front.ErrRevoked
 	}
 	return nil
 }

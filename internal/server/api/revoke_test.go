@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/front"
 	"github.com/tallyhoe/verdict/internal/network/auth"
 )
 
@@ -53,7 +54,7 @@ func TestNothingOfARevokedUserStartsAfterwards(t *testing.T) {
 			eventually(t, "all commands have been read", func() bool { return r.commandsRun.load() == int64(3+len(waiting)) })
 			setRole("")
 			r.stallAll(false)
-			c.want("sold", "-"+string(errRevoked))
+			c.want("sold", "-"+string(front.ErrRevoked))
 			if verbs.Load() > 0 {
 				t.Error("the verb has run")
 			}
@@ -92,7 +93,7 @@ func TestARevocationAnswersTheRestOfAPipeline(t *testing.T) {
 	c.script("AUTH ann ann -> OK\nINCR a -> 1")
 	setRole("")
 	for _, command := range []string{"INCR a", "INCR a", "MULTI", "INCR a", "EXEC"} {
-		if reply := c.do(command); reply != "-"+string(errRevoked) && time.Since(began) < revokedLinger/2 {
+		if reply := c.do(command); reply != "-"+string(front.ErrRevoked) && time.Since(began) < revokedLinger/2 {
 			t.Fatalf("the rest got %q, so a library would send all again", reply)
 		}
 	}

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"sync"
 	"testing"
+
+	"github.com/tallyhoe/verdict/internal/front"
 )
 
 // A hardLimitClient sends random pipelines on keys of its own, and knows each reply that is no refusal.
@@ -67,7 +69,7 @@ func TestRandomPipelinesAtTheHardLimit(t *testing.T) {
 	for _, total := range []int64{64 << 10, 512 << 10, 3 << 20} {
 		// A connection that the test keeps waiting must not pass for stalled, so only maxWait is short.
 		r := start(t, func(s *Server) {
-			s.budget.total, s.budget.stallAfter, s.budget.maxWait = total, testTimeout, recheckEvery
+			s.Budget.Total, s.Budget.StallAfter, s.Budget.MaxWait = total, testTimeout, front.RecheckEvery
 		})
 		var running sync.WaitGroup
 		for i := range clients {

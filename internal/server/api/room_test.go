@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/front"
 	"github.com/tallyhoe/verdict/internal/lab/mark"
 )
 
@@ -29,7 +30,7 @@ func TestManyStalledConnectionsStayNearTheServersBudget(t *testing.T) {
 		"COMMAND INFO":                   encode("COMMAND INFO" + strings.Repeat(" client", 10_000)),
 	} {
 		t.Run(name, func(t *testing.T) {
-			r := start(t, func(s *Server) { s.budget.total = total })
+			r := start(t, func(s *Server) { s.Budget.Total = total })
 			other := r.dial()
 			other.expect("SET a "+value, "OK")
 			other.expectExec("[committed …]", "REQ "+id+" EXEC", times(21, "INCR a")...)
@@ -93,7 +94,7 @@ func TestThirtyThousandStalledConnectionsStayBelowTheHardLimit(t *testing.T) {
 	mark.Large(t)
 	const conns = 30_000
 	// Besides what is counted, a connection may have two goroutines here, and its client a third.
-	const bound = hardLimit + conns*(smallShare+32<<10)
+	const bound = front.HardLimit + conns*(front.SmallShare+32<<10)
 	r := start(t)
 	other := r.dial()
 	var wires [][]byte
@@ -115,12 +116,12 @@ func TestThirtyThousandStalledConnectionsStayBelowTheHardLimit(t *testing.T) {
 		go r.dialUnbuffered().Write(wires[i%len(wires)])
 	}
 	var most, counted int64
-	for began := time.Now(); time.Since(began) < 2*r.budget.maxWait; time.Sleep(time.Second) {
+	for began := time.Now(); time.Since(began) < 2*r.Budget.MaxWait; time.Sleep(time.Second) {
 		other.expectSmallCommandsToGoOn()
-		most, counted = max(most, liveMemory()-before), max(counted, r.budget.all.Load())
+		most, counted = max(most, liveMemory()-before), max(counted, r.Budget.All.Load())
 	}
 	t.Logf("the connections held %d MiB at most, of which %d were counted", most>>20, counted>>20)
-	if most > bound || counted > hardLimit+conns*smallShare {
+	if most > bound || counted > front.HardLimit+conns*front.SmallShare {
 		t.Errorf("the bound is %d MiB", bound>>20)
 	}
 }
@@ -133,7 +134,7 @@ func TestStalledConnectionsAreClosedOnlyWhenTheirRoomIsNeeded(t *testing.T) {
 				heavy(t)
 			}
 			r := start(t, func(s *Server) {
-				s.budget.total, s.budget.stallAfter, s.budget.maxWait = total, 100*time.Millisecond, 150*time.Millisecond
+				s.Budget.Total, s.Budget.StallAfter, s.Budget.MaxWait = total, 100*time.Millisecond, 150*time.Millisecond
 			})
 			other := r.dial()
 			wire := hoards(other)[name]
@@ -146,10 +147,10 @@ func TestStalledConnectionsAreClosedOnlyWhenTheirRoomIsNeeded(t *testing.T) {
 				c := r.dialUnbuffered()
 				go c.Write(wire)
 			}
-			eventually(t, "one connection is left", func() bool { return r.budget.conns.Load() == 1 })
+			eventually(t, "one connection is left", func() bool { return r.Budget.Conns.Load() == 1 })
 			stall()
-			time.Sleep(5 * r.budget.stallAfter)
-			if n := r.budget.conns.Load(); n != 2 {
+			time.Sleep(5 * r.Budget.StallAfter)
+			if n := r.Budget.Conns.Load(); n != 2 {
 				t.Fatalf("with room to spare, %d connections of 2 are left", n)
 			}
 
@@ -159,10 +160,10 @@ func TestStalledConnectionsAreClosedOnlyWhenTheirRoomIsNeeded(t *testing.T) {
 			eventually(t, "a stalled connection is closed", func() bool {
 				stall() // so that one always lacks room
 				time.Sleep(20 * time.Millisecond)
-				if all := r.budget.all.Load(); all > 2*total+dialled*smallShare {
+				if all := r.Budget.All.Load(); all > 2*total+dialled*front.SmallShare {
 					t.Fatalf("%d MiB are held", all>>20)
 				}
-				return r.budget.conns.Load() < dialled
+				return r.Budget.Conns.Load() < dialled
 			})
 			idle.expectExec("[1]", "EXEC", "INCR b")
 			eventually(t, "a large command has room", func() bool {
@@ -181,18 +182,18 @@ func TestStalledConnectionsAreClosedOnlyWhenTheirRoomIsNeeded(t *testing.T) {
 func TestAClientThatMakesProgressIsNotClosedAtTheHardLimit(t *testing.T) {
 	t.Parallel()
 	r := start(t, func(s *Server) {
-		s.budget.total, s.budget.stallAfter, s.budget.maxWait = 5<<20, 2*time.Second, 3*time.Second
+		s.Budget.Total, s.Budget.StallAfter, s.Budget.MaxWait = 5<<20, 2*time.Second, 3*time.Second
 	})
 	other := r.dial()
 	other.expect("SET a "+millionBytes, "OK")
-	eventually(t, "its buffer is given back", func() bool { return r.budget.all.Load() < 1<<20 })
+	eventually(t, "its buffer is given back", func() bool { return r.Budget.All.Load() < 1<<20 })
 	reader, sender := r.dialUnbuffered(), r.dialUnbuffered()
 	// The sender comes first. With room to spare, the reader could get a larger buffer that another test left in the pool.
 	unsent := largeMSet[len(largeMSet)-5000:]
 	_, err := sender.Write(largeMSet[:len(largeMSet)-len(unsent)])
 	must(t, err)
 	reader.send("MGET a a a")
-	eventually(t, "the reply is encoded", func() bool { return r.budget.held.Load() > 3_000_000 && r.calls() == 0 })
+	eventually(t, "the reply is encoded", func() bool { return r.Budget.Held.Load() > 3_000_000 && r.calls() == 0 })
 
 	var hurry atomic.Bool
 	var slow sync.WaitGroup
@@ -223,7 +224,7 @@ func TestAClientThatMakesProgressIsNotClosedAtTheHardLimit(t *testing.T) {
 func TestManyLargeCommandsTakeTurnsAtTheHardLimit(t *testing.T) {
 	const total, conns = 32 << 20, 40
 	r := start(t, func(s *Server) {
-		s.budget.total, s.budget.stallAfter, s.budget.maxWait = total, testTimeout, testTimeout
+		s.Budget.Total, s.Budget.StallAfter, s.Budget.MaxWait = total, testTimeout, testTimeout
 	})
 	var clients []*client
 	for range conns {

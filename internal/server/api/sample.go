@@ -4,41 +4,48 @@ import (
 	"iter"
 	"math/rand/v2"
 
+	"github.com/tallyhoe/verdict/internal/front"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/command"
-	"github.com/tallyhoe/verdict/internal/model/request"
 	"github.com/tallyhoe/verdict/internal/server/traffic"
 )
 
 // Traffic returns what this server's clients have lately asked for.
 func (s *Server) Traffic() traffic.Summary { return s.sampler.Summary(s.uptime()) }
 
-// sampleCall offers a new call to the sampler.
-func (c *conn) sampleCall(k *call) {
-	if weight := c.server.sampler.Draw(c.now, &c.dice); weight > 0 {
-		c.sampleRequest(weight, k.request())
+// start offers a call to the sampler, and starts it.
+func (c *conn) start(k *front.Call) {
+	r := k.Request()
+	c.sample(r.Group, nil, r.Query)
+	c.Pipeline.Start(k)
+}
+
+// sample offers a new write or query to the sampler.
+func (c *conn) sample(g cluster.GroupID, w command.Write, q command.Query) {
+	if weight := c.server.sampler.Draw(c.Now, &c.dice); weight > 0 {
+		c.sampleRequest(weight, g, w, q)
 	}
 }
 
-// sampleJoined does so for a read that has joined another's call.
-func (c *conn) sampleJoined(g cluster.GroupID, keys [][]byte) {
-	if weight := c.server.sampler.Draw(c.now, &c.dice); weight > 0 {
+// sampleKeys does so for a read of keys.
+func (c *conn) sampleKeys(g cluster.GroupID, keys [][]byte) {
+	if weight := c.server.sampler.Draw(c.Now, &c.dice); weight > 0 {
 		c.addSample(weight, g, access{key: keys[0]}, len(keys))
 	}
 }
 
 // sampleRequest lets one random access of a request stand for all. They may have different tags, if a proxy has joined them.
-func (c *conn) sampleRequest(weight int, r *request.Request) {
+func (c *conn) sampleRequest(weight int, g cluster.GroupID, w command.Write, q command.Query) {
 	var chosen access
 	n := 0
-	for a := range accesses(r.Write, r.Query) {
+	for a := range accesses(w, q) {
 		n++
 		if rand.IntN(n) == 0 {
 			chosen = a
 		}
 	}
 	if n > 0 {
-		c.addSample(weight, r.Group, chosen, n)
+		c.addSample(weight, g, chosen, n)
 	}
 }
 

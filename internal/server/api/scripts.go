@@ -5,6 +5,8 @@ import (
 	"sync"
 
 	"github.com/tallyhoe/verdict/internal/core/lua"
+	"github.com/tallyhoe/verdict/internal/front"
+	"github.com/tallyhoe/verdict/internal/front/wording"
 	"github.com/tallyhoe/verdict/internal/model/syntax"
 	"github.com/tallyhoe/verdict/internal/network/auth"
 	"github.com/tallyhoe/verdict/internal/network/resp"
@@ -100,7 +102,7 @@ func (c *conn) withSource(s *spec, args [][]byte) ([][]byte, error) {
 		if !ok {
 			return nil, errNoScript
 		}
-		return append([][]byte{args[0], source}, args[2:]...), c.claim(len(source), forCommands)
+		return append([][]byte{args[0], source}, args[2:]...), c.Claim(len(source), front.ForCommands)
 	case s.script == bySource && len(args[1]) <= syntax.MaxScript:
 		scripts.add(&scripts.seen, args[1])
 	}
@@ -135,13 +137,13 @@ func scriptLoad(c *conn, args [][]byte) error {
 		return err
 	}
 	digest := scripts.add(&scripts.loaded, source)
-	c.reply(func(dst []byte) []byte { return resp.AppendBulk(dst, digest) })
+	c.Reply(func(dst []byte) []byte { return resp.AppendBulk(dst, digest) })
 	return nil
 }
 
 // SCRIPT EXISTS digest…
 func scriptExists(c *conn, args [][]byte) error {
-	c.reply(func(dst []byte) []byte {
+	c.Reply(func(dst []byte) []byte {
 		dst = resp.AppendArray(dst, len(args[2:]))
 		for _, digest := range args[2:] {
 			if _, ok := c.server.scripts.find(digest); ok {
@@ -165,7 +167,7 @@ func scriptFlush(c *conn, args [][]byte) error {
 	s.mu.Lock()
 	s.loaded, s.seen = recentSources{}, recentSources{}
 	s.mu.Unlock()
-	c.reply(appendOK)
+	c.Reply(wording.AppendOK)
 	return nil
 }
 

@@ -5,10 +5,11 @@ import (
 	"strconv"
 
 	"github.com/tallyhoe/verdict/internal/core/feed"
+	"github.com/tallyhoe/verdict/internal/front"
+	"github.com/tallyhoe/verdict/internal/front/wording"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/effect"
-	"github.com/tallyhoe/verdict/internal/model/request"
 	"github.com/tallyhoe/verdict/internal/model/syntax"
 	"github.com/tallyhoe/verdict/internal/network/resp"
 )
@@ -56,28 +57,18 @@ func (c *conn) startList(s scanStep, slot int, p command.Page) error {
 		return err
 	}
 	p.Cursor, p.Count = s.cursor, s.count
-	s.clusterID = c.clusterMap().Cluster
-	c.barrier()
-	k := c.newPageCall(c.groupOf(slot), command.NewPage(nil, command.List, p), command.PageBytes, s.listForm)
-	k.kept = len(s.pattern)
+	s.clusterID = c.ClusterMap().Cluster
+	c.Barrier()
+	k := c.NewPageCall(c.GroupOf(slot), command.NewPage(nil, command.List, p), command.PageBytes, s.listForm)
+	k.Kept = len(s.pattern)
 	c.startAlone(k)
 	return nil
 }
 
-// newPageCall returns the call for a List or a Changes. Its page ends early if it cannot have the room that it wants.
-func (c *conn) newPageCall(g cluster.GroupID, q command.Query, want int, f form) *call {
-	reserve := c.claimAnswer(want)
-	k := c.newCall(len(q), f)
-	k.buf, k.values, k.reserve = append(k.buf[:0], q...), 1, reserve
-	r := k.request()
-	r.Kind, r.Group, r.Query = request.Read, g, k.buf
-	return k
-}
-
-func (s scanStep) listForm(dst []byte, k *call) []byte {
-	r := k.request()
-	if err := readFailure(r); err != "" {
-		return appendFailure(dst, err)
+func (s scanStep) listForm(dst []byte, k *front.Call) []byte {
+	r := k.Request()
+	if err := front.ReadFailure(r); err != "" {
+		return wording.AppendFailure(dst, err)
 	}
 	var rows []byte
 	var found int
@@ -85,7 +76,7 @@ func (s scanStep) listForm(dst []byte, k *call) []byte {
 	for it := range r.Items.All() {
 		previous, last = last, it
 		if it.Version != 0 && s.wants(previous.Value, it.Type) {
-			rows, found = s.appendRow(rows, k.version, previous.Value, it), found+1
+			rows, found = s.appendRow(rows, k.Version, previous.Value, it), found+1
 		}
 	}
 	if s.withValues {

@@ -8,11 +8,13 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/tallyhoe/verdict/internal/front"
 )
 
 // The client goes on sending, so the socket has unread input when it is closed.
 func TestShutdownAnswersAllThatWasExecuted(t *testing.T) {
-	r := start(t, func(s *Server) { s.budget.perConn = 1 << 20 })
+	r := start(t, func(s *Server) { s.Budget.PerConn = 1 << 20 })
 	r.stall("a", true)
 	idle, busy := r.dial(), r.dial()
 	idle.expect("PING", "PONG")
@@ -30,7 +32,7 @@ func TestShutdownAnswersAllThatWasExecuted(t *testing.T) {
 	r.stall("a", false)
 	answered, refused := 0, false
 	for reply := busy.receive(); reply != hungUp; reply = busy.receive() {
-		if reply == "-"+string(errStopping) {
+		if reply == "-"+string(front.ErrStopping) {
 			refused = true
 		} else if answered++; refused || reply != fmt.Sprint(answered) {
 			t.Fatalf("reply %d is %s", answered, reply)
@@ -56,7 +58,7 @@ func TestASlowShutdownBeginsNothingMore(t *testing.T) {
 	eventually(t, "the last is executed", func() bool { return r.get(&r.executed) == 1 })
 	stopped := make(chan error)
 	go func() { stopped <- r.Shutdown(halfGone{t.Context()}) }()
-	eventually(t, "the server is in a hurry", r.dismissing.Load)
+	eventually(t, "the server is in a hurry", r.Dismissing.Load)
 
 	r.stall("a", false)
 	c.want(slices.Concat([]string{"1"}, times(4, "-NOTREADY …"), []string{"1", hungUp})...)
@@ -88,8 +90,8 @@ func TestAClientThatVanishesLeavesNothingBehind(t *testing.T) {
 	c.Conn.(*net.TCPConn).SetLinger(0)
 	c.Close()
 	r.stall("a", false)
-	eventually(t, "the connection is forgotten", func() bool { return r.budget.conns.Load() == 0 })
-	if held := r.budget.held.Load(); held != 0 {
+	eventually(t, "the connection is forgotten", func() bool { return r.Budget.Conns.Load() == 0 })
+	if held := r.Budget.Held.Load(); held != 0 {
 		t.Errorf("%d bytes are still charged", held)
 	}
 }

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/front"
+	"github.com/tallyhoe/verdict/internal/front/wording"
 	"github.com/tallyhoe/verdict/internal/model/request"
 	"github.com/tallyhoe/verdict/internal/model/syntax"
 	"github.com/tallyhoe/verdict/internal/network/resp"
@@ -85,17 +87,16 @@ func (l *slowLog) reset() {
 	l.entries = nil
 }
 
-// logIfSlow is given each call that comes back from the Backend.
-func (p *pipeline) logIfSlow(k *call) {
-	if took := p.now - k.began; k.began != 0 && p.env.slow.wants(p.now, took) && !k.request().Skipped {
-		addr, name := p.peer.addrAndName()
-		p.env.slow.add(p.now, slowEntry{at: time.Now(), took: took, words: slowWords(k.command, k.request()), addr: addr, name: name})
+// Answered implements [front.Driver].
+func (c *conn) Answered(command *front.Label, r *request.Request, took time.Duration) {
+	if slow := &c.server.slow; slow.wants(c.Now, took) {
+		slow.add(c.Now, slowEntry{at: time.Now(), took: took, words: slowWords(command.Name, r), addr: c.client.addr, name: c.session.name})
 	}
 }
 
 // slowWords returns a command's name, its first key and its request ID. Values are left out.
-func slowWords(s *spec, r *request.Request) []string {
-	words := strings.Split(strings.ToUpper(s.name), "|")
+func slowWords(name string, r *request.Request) []string {
+	words := strings.Split(strings.ToUpper(name), "|")
 	keys := 0
 	for a := range accesses(r.Write, r.Query) {
 		if keys == 0 && len(a.key) > maxSlowKey {
@@ -132,13 +133,13 @@ func slowlogGet(c *conn, args [][]byte) (err error) {
 	if count >= 0 {
 		entries = entries[:min(count, int64(len(entries)))]
 	}
-	if err := c.claim(len(entries)*slowEntryRoom, forCommands); err != nil {
+	if err := c.Claim(len(entries)*slowEntryRoom, front.ForCommands); err != nil {
 		return err
 	}
-	c.reply(func(dst []byte) []byte {
+	c.Reply(func(dst []byte) []byte {
 		dst = resp.AppendArray(dst, len(entries))
 		for _, e := range entries {
-			dst = appendInts(resp.AppendArray(dst, 6), e.id, e.at.Unix(), e.took.Microseconds())
+			dst = wording.AppendInts(resp.AppendArray(dst, 6), e.id, e.at.Unix(), e.took.Microseconds())
 			dst = resp.AppendBulk(resp.AppendBulk(resp.AppendBulks(dst, e.words), e.addr), e.name)
 		}
 		return dst
@@ -160,6 +161,6 @@ func slowlogReset(c *conn, _ [][]byte) error {
 	}
 	c.caller().LogAction(c.server.cfg.Logger, "slowlog reset", nil)
 	c.server.slow.reset()
-	c.reply(appendOK)
+	c.Reply(wording.AppendOK)
 	return nil
 }

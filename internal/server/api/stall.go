@@ -6,24 +6,13 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/tallyhoe/verdict/internal/front"
 )
 
-const (
-	// stallAfter is how long a client must neither send nor take a byte, while
-	// the node waits for it, to have stalled.
-	stallAfter = 5 * time.Second
-	// stallLooks is how often the node looks at a connection in that time. It must have done so, since
-	// a node that wakes from a pause has yet to read what came meanwhile.
-	stallLooks = 10
-	// maxRoomWait is how long a command waits for room: until those that had stalled when it came have been closed.
-	maxRoomWait = stallAfter * 3 / 2
-)
-
-func (b *budget) noteShortage() {
-	if !b.short.Load() {
-		b.short.Store(true)
-	}
-}
+// stallLooks is how often the node looks at a connection before that has stalled. It must have done so, since
+// a node that wakes from a pause has yet to read what came meanwhile.
+const stallLooks = 10
 
 // A countedInput adds what it reads to a connection's traffic. It belongs below
 // TLS, which yields nothing of a record until all of it has come.
@@ -50,8 +39,8 @@ type stallState struct {
 // watchStalls closes connections if the hard limit leaves no other way: some
 // command lacks room, and they have stalled with more than their share.
 func (s *Server) watchStalls() {
-	b := &s.budget
-	every := time.NewTicker(b.stallAfter / stallLooks)
+	b := &s.Budget
+	every := time.NewTicker(b.StallAfter / stallLooks)
 	defer every.Stop()
 	var still map[*conn]stallState
 	for {
@@ -60,9 +49,9 @@ func (s *Server) watchStalls() {
 		case <-s.ctx.Done():
 			return
 		}
-		s.stints.Expire(s.uptime())
-		short := b.short.Swap(false)
-		if b.within(forKeeping) {
+		s.Stints.Expire(s.uptime())
+		short := b.Short.Swap(false)
+		if b.Within(front.ForKeeping) {
 			still = nil
 			continue
 		}
@@ -91,13 +80,13 @@ func (s *Server) findStalls(earlier map[*conn]stallState) map[*conn]stallState {
 // stallState reports whether c holds more than its share and waits for its client, and since when nothing has moved.
 // A client that is owed a reply may rightly wait for that before it sends more.
 func (c *conn) stallState(earlier stallState) (now stallState, ok bool) {
-	b := c.account.budget
-	share := max(b.total/max(b.conns.Load(), 1), smallShare)
-	waitsForClient := c.out.sending > 0 || c.awaitsInput && c.calls == 0
-	if c.broken || !waitsForClient || c.account.all() <= share {
+	b := &c.server.Budget
+	share := max(b.Total/max(b.Conns.Load(), 1), front.SmallShare)
+	waitsForClient := c.Out.IsSending() || c.awaitsInput && c.Owed() == 0
+	if c.Broken || !waitsForClient || c.Account.All() <= share {
 		return now, false
 	}
-	now = stallState{traffic: c.traffic.Load(), undelivered: c.undelivered(), since: time.Now(), holds: c.account.all()}
+	now = stallState{traffic: c.traffic.Load(), undelivered: c.undelivered(), since: time.Now(), holds: c.Account.All()}
 	if !earlier.since.IsZero() && now.traffic == earlier.traffic && now.undelivered == earlier.undelivered {
 		now.since, now.looks = earlier.since, earlier.looks+1
 	}
@@ -106,15 +95,15 @@ func (c *conn) stallState(earlier stallState) (now stallState, ok bool) {
 
 // closeStalled closes those that hold most, until the rest are within the budget.
 func (s *Server) closeStalled(still map[*conn]stallState) {
-	b := &s.budget
+	b := &s.Budget
 	var stalled []*conn
 	for c, seen := range still {
-		if seen.looks >= stallLooks && time.Since(seen.since) >= b.stallAfter {
+		if seen.looks >= stallLooks && time.Since(seen.since) >= b.StallAfter {
 			stalled = append(stalled, c)
 		}
 	}
 	slices.SortFunc(stalled, func(x, y *conn) int { return cmp.Compare(still[y].holds, still[x].holds) })
-	excess, closed, freed := b.all.Load()-b.total, 0, int64(0)
+	excess, closed, freed := b.All.Load()-b.Total, 0, int64(0)
 	for _, c := range stalled {
 		if freed < excess && c.closeIfStill(still[c]) {
 			closed, freed = closed+1, freed+still[c].holds
@@ -133,7 +122,7 @@ func (c *conn) closeIfStill(seen stallState) bool {
 	if now, ok := c.stallState(seen); !ok || !now.since.Equal(seen.since) {
 		return false
 	}
-	c.broken, c.quit = true, true
+	c.Broken, c.quit = true, true
 	c.rawSock.Close()
 	return true
 }

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/front"
 	"github.com/tallyhoe/verdict/internal/lab/mark"
 )
 
@@ -45,7 +46,7 @@ func withTLS(t *testing.T) func(*Server) {
 func TestASlowSenderWithTLSIsNotClosedAtTheHardLimit(t *testing.T) {
 	t.Parallel()
 	r := start(t, withTLS(t), func(s *Server) {
-		s.budget.total, s.budget.stallAfter, s.budget.maxWait = 3<<20, 2*time.Second, 3*time.Second
+		s.Budget.Total, s.Budget.StallAfter, s.Budget.MaxWait = 3<<20, 2*time.Second, 3*time.Second
 	})
 	sender, other := r.dial(), r.dial()
 	link := &trickle{Conn: sender.Conn}
@@ -58,7 +59,7 @@ func TestASlowSenderWithTLSIsNotClosedAtTheHardLimit(t *testing.T) {
 	link.slow.Store(true)
 	defer link.slow.Store(false)
 	go sender.Write(largeMSet[len(largeMSet)-last : len(largeMSet)-1])
-	eventually(t, "its command takes the room", func() bool { return r.budget.all.Load() > 4_000_000 })
+	eventually(t, "its command takes the room", func() bool { return r.Budget.All.Load() > 4_000_000 })
 	other.flood("SET b " + millionBytes)
 	if reply := other.receive(); !lacksRoom(reply) {
 		t.Errorf("the sender was closed, and the other client got %q", reply)
@@ -71,15 +72,15 @@ func TestASlowReaderOfASocketIsNotClosedAtTheHardLimit(t *testing.T) {
 	roomy := start(t)
 	roomy.dial().expect("SET a "+millionBytes, "OK")
 	r := roomy.startBeside(t, func(s *Server) {
-		s.budget.total, s.budget.stallAfter, s.budget.maxWait = 900_000, 300*time.Millisecond, recheckEvery
+		s.Budget.Total, s.Budget.StallAfter, s.Budget.MaxWait = 900_000, 300*time.Millisecond, front.RecheckEvery
 	})
 	reader := r.dial()
 	defer reader.Close()
 	reader.send(times(100, "GET a")...)
 	eventually(t, "it is served", func() bool { return r.get(&r.itemBytes) > 0 })
 	for began := time.Now(); time.Since(began) < testTimeout/2; time.Sleep(10 * time.Millisecond) {
-		r.budget.noteShortage() // as another client's large command does
-		if _, err := reader.Read(make([]byte, 100)); err != nil || r.budget.conns.Load() == 0 {
+		r.Budget.NoteShortage() // as another client's large command does
+		if _, err := reader.Read(make([]byte, 100)); err != nil || r.Budget.Conns.Load() == 0 {
 			marked.Fatal("the client was closed while it read")
 		}
 	}
@@ -87,7 +88,7 @@ func TestASlowReaderOfASocketIsNotClosedAtTheHardLimit(t *testing.T) {
 
 // A node that wakes from a pause may look for stalls before it reads what has come meanwhile.
 func TestAPauseOfTheNodeIsNotAStallOfItsClient(t *testing.T) {
-	r := start(t, func(s *Server) { s.budget.total, s.budget.stallAfter = 3<<20, 100*time.Millisecond })
+	r := start(t, func(s *Server) { s.Budget.Total, s.Budget.StallAfter = 3<<20, 100*time.Millisecond })
 	sender := r.dialUnbuffered()
 	_, err := sender.Write(largeMSet[:len(largeMSet)-1])
 	must(t, err)
@@ -95,11 +96,11 @@ func TestAPauseOfTheNodeIsNotAStallOfItsClient(t *testing.T) {
 	eventually(t, "the node waits for the last byte", func() bool {
 		still = r.findStalls(nil)
 		for _, seen := range still {
-			return seen.traffic == int64(len(largeMSet)-1) && r.budget.all.Load() > r.budget.total
+			return seen.traffic == int64(len(largeMSet)-1) && r.Budget.All.Load() > r.Budget.Total
 		}
 		return false
 	})
-	time.Sleep(2 * r.budget.stallAfter) // in which the node does not look
+	time.Sleep(2 * r.Budget.StallAfter) // in which the node does not look
 	r.closeStalled(r.findStalls(still))
 	if _, err := sender.Write(largeMSet[len(largeMSet)-1:]); err != nil {
 		t.Fatalf("the sender was closed: %v", err)

@@ -1,9 +1,8 @@
 package api
 
 import (
+	"github.com/tallyhoe/verdict/internal/front"
 	"github.com/tallyhoe/verdict/internal/model/command"
-	"github.com/tallyhoe/verdict/internal/model/outcome"
-	"github.com/tallyhoe/verdict/internal/model/request"
 	"github.com/tallyhoe/verdict/internal/model/syntax"
 )
 
@@ -43,10 +42,10 @@ func (s *Server) mode() (name string, clusterEnabled int) {
 }
 
 // Held returns the number of connections, and the bytes that they hold.
-func (s *Server) Held() (conns, bytes int64) { return s.budget.conns.Load(), s.budget.all.Load() }
+func (s *Server) Held() (conns, bytes int64) { return s.Budget.Conns.Load(), s.Budget.All.Load() }
 
 // startSplitRead starts a read of keys in several slots, which the Backend splits.
-func (c *conn) startSplitRead(kind command.QueryKind, keys [][]byte, f form) error {
+func (c *conn) startSplitRead(kind command.QueryKind, keys [][]byte, f front.Form) error {
 	for _, key := range keys {
 		if len(key) > command.MaxKey {
 			return syntax.ErrKeyTooLarge
@@ -59,21 +58,8 @@ func (c *conn) startSplitRead(kind command.QueryKind, keys [][]byte, f form) err
 	if kind == command.Values {
 		values = len(keys)
 	}
-	k := c.newRead(0, keys[:values], keys[values:], f)
-	k.slot = noSlot
+	k := c.NewRead(0, keys[:values], keys[values:], f)
+	k.Slot = front.NoSlot
 	c.startAlone(k)
 	return nil
-}
-
-// proxyFailure is the reply to a plain write that is not known to have committed.
-func proxyFailure(r *request.Request) failure {
-	switch {
-	case r.Rejected != nil:
-		return failure(r.Rejected.Error())
-	case r.Outcome.Status == outcome.NotApplied:
-		return failure("NOTAPPLIED " + r.Reason(r.Outcome).String())
-	case r.Outcome.Status == outcome.Ahead:
-		return "NOTAPPLIED id-ahead"
-	}
-	return failure("UNKNOWN " + r.ID.String())
 }

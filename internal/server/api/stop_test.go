@@ -4,23 +4,25 @@ import (
 	"context"
 	"testing"
 	"time"
+
+	"github.com/tallyhoe/verdict/internal/front"
 )
 
 func TestAStopAnswersTheRestOfAPipeline(t *testing.T) {
 	const writes = 5000
-	r := start(t, func(s *Server) { s.budget.perConn = 1 << 20 })
+	r := start(t, func(s *Server) { s.Budget.PerConn = 1 << 20 })
 	r.stall("a", true)
 	c := r.dial()
 	c.flood(times(writes, "INCR a")...)
 	r.waitFull(1)
 	go r.Shutdown(t.Context())
-	eventually(t, "the server is stopping", r.stopping.Load)
+	eventually(t, "the server is stopping", r.Stopping.Load)
 	r.stall("a", false)
 	answered := 0
 	for i := range writes {
 		if reply := c.receive(); reply == hungUp {
 			t.Fatalf("the connection ended after %d replies of %d, so a library would send all again", i, writes)
-		} else if reply != "-"+string(errStopping) {
+		} else if reply != "-"+string(front.ErrStopping) {
 			answered++
 		}
 	}
@@ -43,7 +45,7 @@ func TestAStopDoesNotResetAClientThatIsBusy(t *testing.T) {
 		if _, err := c.Write(encode("GET a")); err != nil && time.Since(began) < busyClient {
 			t.Fatal(err)
 		}
-		time.Sleep(recheckEvery)
+		time.Sleep(front.RecheckEvery)
 	}
 	c.want("1")
 }
@@ -56,11 +58,11 @@ func TestAStopWaitsOutAPauseWithinAPipeline(t *testing.T) {
 	c.send("INCR a")
 	r.waitSubmitted(1)
 	go r.Shutdown(t.Context())
-	eventually(t, "the server is stopping", r.stopping.Load)
+	eventually(t, "the server is stopping", r.Stopping.Load)
 	time.Sleep(2 * time.Second)
 	c.flood("INCR a")
 	c.want("1")
-	if reply := c.receive(); reply != "-"+string(errStopping) && time.Since(began) < busyClient {
+	if reply := c.receive(); reply != "-"+string(front.ErrStopping) && time.Since(began) < busyClient {
 		t.Errorf("the rest of the pipeline got %q", reply)
 	}
 }

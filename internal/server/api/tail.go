@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/core/feed"
 	"github.com/tallyhoe/verdict/internal/core/kv"
+	"github.com/tallyhoe/verdict/internal/front"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/command"
 )
@@ -48,7 +49,7 @@ func (ts *tails) start(s *Server, g cluster.GroupID, head feed.Position) {
 	defer ts.mu.Unlock()
 	if ts.byGroup == nil {
 		ts.byGroup = map[cluster.GroupID]*tail{}
-		ts.budget = feed.Budget{Size: min(tailsSize, s.budget.total/8), Feeds: s.groups, Used: new(atomic.Int64)}
+		ts.budget = feed.Budget{Size: min(tailsSize, s.Budget.Total/8), Feeds: s.Groups, Used: new(atomic.Int64)}
 	}
 	if ts.byGroup[g] == nil {
 		ts.byGroup[g] = &tail{copy: feed.New(&ts.budget, kv.Heap, head), waiting: map[uint64]chan struct{}{}}
@@ -139,9 +140,9 @@ func (ts *tails) fill(t *tail, s *Server, g cluster.GroupID) {
 	ticker := time.NewTicker(tailInterval)
 	defer ticker.Stop()
 	unseen := 0 // bytes since all readers were woken
-	for checked := time.Now(); !s.stopping.Load(); {
+	for checked := time.Now(); !s.Stopping.Load(); {
 		head := t.copy.Head()
-		page, served := s.readFeed(g, command.Page{WholeGroup: true, Count: maxChanges, Cursor: head.Index, Skip: head.Skip}, largeReply, 0)
+		page, served := s.readFeed(g, command.Page{WholeGroup: true, Count: maxChanges, Cursor: head.Index, Skip: head.Skip}, front.LargeReply, 0)
 		if !served || !page.Valid() || page.Status() == feed.Trimmed {
 			return
 		}

@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/tallyhoe/verdict/internal/front/wording"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/network/resp"
 )
@@ -21,13 +22,13 @@ func mapReply(f func(dst []byte, c *conn, m *cluster.Map, args [][]byte) []byte)
 		if err := c.needNode(); err != nil {
 			return err
 		}
-		return c.replyIfRoom(func(dst []byte) []byte { return f(dst, c, c.clusterMap(), args) })
+		return c.ReplyIfRoom(func(dst []byte) []byte { return f(dst, c, c.ClusterMap(), args) })
 	}
 }
 
 // LOCATE key
 func locate(dst []byte, c *conn, m *cluster.Map, args [][]byte) []byte {
-	id := c.groupOf(cluster.Slot(args[1]))
+	id := c.GroupOf(cluster.Slot(args[1]))
 	g := m.Group(id)
 	leader, _ := m.Node(g.Leader)
 	var replicas []string
@@ -36,7 +37,7 @@ func locate(dst []byte, c *conn, m *cluster.Map, args [][]byte) []byte {
 			replicas = append(replicas, n.Addr)
 		}
 	}
-	dst = appendInts(resp.AppendArray(dst, 4), int64(id), int64(g.Term))
+	dst = wording.AppendInts(resp.AppendArray(dst, 4), int64(id), int64(g.Term))
 	return resp.AppendBulks(resp.AppendBulk(dst, leader.Addr), replicas)
 }
 
@@ -89,7 +90,7 @@ func clusterSlots(dst []byte, c *conn, m *cluster.Map, silent []cluster.NodeID) 
 		first, last := cluster.SlotRange(cluster.GroupID(g), len(m.Groups))
 		master := masterOf(m, g, standIn(m, g, c.server.self, silent))
 		host, port := splitAddr(master.Addr)
-		dst = appendInts(resp.AppendArray(dst, 3), int64(first), int64(last))
+		dst = wording.AppendInts(resp.AppendArray(dst, 3), int64(first), int64(last))
 		dst = resp.AppendInt(resp.AppendBulk(resp.AppendArray(dst, 3), host), port)
 		dst = resp.AppendBulk(dst, redisName(m, master.ID))
 	}
@@ -103,7 +104,7 @@ func healthReply(f func(dst []byte, c *conn, m *cluster.Map, silent []cluster.No
 			return err
 		}
 		silent := c.server.figures().Silent
-		return c.replyIfRoom(func(dst []byte) []byte { return f(dst, c, c.clusterMap(), silent) })
+		return c.ReplyIfRoom(func(dst []byte) []byte { return f(dst, c, c.ClusterMap(), silent) })
 	}
 }
 
@@ -137,7 +138,7 @@ func clusterNodes(dst []byte, c *conn, m *cluster.Map, silent []cluster.NodeID) 
 		}
 		text.WriteByte('\n')
 	}
-	return c.version.AppendText(dst, text.String())
+	return c.Version.AppendText(dst, text.String())
 }
 
 func clusterShards(dst []byte, c *conn, m *cluster.Map, silent []cluster.NodeID) []byte {
@@ -145,10 +146,10 @@ func clusterShards(dst []byte, c *conn, m *cluster.Map, silent []cluster.NodeID)
 	groups := groupsByMaster(m, c.server.self)
 	dst = resp.AppendArray(dst, len(m.Nodes))
 	for _, n := range m.Nodes {
-		dst = resp.AppendArray(resp.AppendBulk(c.version.AppendMap(dst, 2), "slots"), 2*len(groups[n.ID]))
+		dst = resp.AppendArray(resp.AppendBulk(c.Version.AppendMap(dst, 2), "slots"), 2*len(groups[n.ID]))
 		for _, g := range groups[n.ID] {
 			first, last := cluster.SlotRange(g, len(m.Groups))
-			dst = appendInts(dst, int64(first), int64(last))
+			dst = wording.AppendInts(dst, int64(first), int64(last))
 		}
 		health := "online"
 		if slices.Contains(silent, n.ID) {
@@ -156,7 +157,7 @@ func clusterShards(dst []byte, c *conn, m *cluster.Map, silent []cluster.NodeID)
 		}
 		host, port := splitAddr(n.Addr)
 		texts := [][2]string{{"id", redisName(m, n.ID)}, {"ip", host}, {"endpoint", host}, {"role", "master"}, {"health", health}}
-		dst = c.version.AppendMap(resp.AppendArray(resp.AppendBulk(dst, "nodes"), 1), len(texts)+2)
+		dst = c.Version.AppendMap(resp.AppendArray(resp.AppendBulk(dst, "nodes"), 1), len(texts)+2)
 		for _, field := range texts {
 			dst = resp.AppendBulk(resp.AppendBulk(dst, field[0]), field[1])
 		}
@@ -183,7 +184,7 @@ func clusterInfo(dst []byte, c *conn, m *cluster.Map, silent []cluster.NodeID) [
 	if failed > cluster.Slots/2 {
 		state = "fail"
 	}
-	return c.version.AppendText(dst, fields(
+	return c.Version.AppendText(dst, fields(
 		"cluster_state", state,
 		"cluster_slots_assigned", cluster.Slots,
 		"cluster_slots_ok", cluster.Slots-failed,

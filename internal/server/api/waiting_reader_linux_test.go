@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/front"
 	"github.com/tallyhoe/verdict/internal/model/lease"
 	"github.com/tallyhoe/verdict/internal/model/request"
 	"github.com/tallyhoe/verdict/internal/network/arrival"
@@ -110,7 +111,7 @@ func (d *dateKeeper) Submit(reqs []*request.Request) {
 		if r.Lease.Held() {
 			d.sent.Store(int64(r.Lease.Sent))
 			d.stall("a", true)
-			time.AfterFunc(3*recheckEvery/2, func() { d.stall("a", false) })
+			time.AfterFunc(3*front.RecheckEvery/2, func() { d.stall("a", false) })
 		}
 	}
 	d.adversary.Submit(reqs)

@@ -6,21 +6,22 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/front"
 	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
 // The group of a waits. The commands for it are twice what the connection, or the server, has room for.
 func TestCommandsForAWaitingGroupLeaveRoomForOthers(t *testing.T) {
-	const room, flood = 1 << 20, 2 * (1 << 20) / callCost
+	const room, flood = 1 << 20, 2 * (1 << 20) / front.CallCost
 	for name, test := range map[string]struct {
 		command string
 		narrow  func(*Server)
 	}{
-		"writes":        {"INCR a", func(s *Server) { s.budget.perConn = room }},
-		"questions":     {"FATE a TERM 1 " + testID(1), func(s *Server) { s.budget.perConn = room }},
-		"cancels":       {"CANCEL a " + testID(1), func(s *Server) { s.budget.perConn = room }},
-		"a full server": {"INCR a", func(s *Server) { s.budget.total = room }},
+		"writes":        {"INCR a", func(s *Server) { s.Budget.PerConn = room }},
+		"questions":     {"FATE a TERM 1 " + testID(1), func(s *Server) { s.Budget.PerConn = room }},
+		"cancels":       {"CANCEL a " + testID(1), func(s *Server) { s.Budget.PerConn = room }},
+		"a full server": {"INCR a", func(s *Server) { s.Budget.Total = room }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := start(t, test.narrow)
@@ -53,7 +54,7 @@ func TestCommandsForAWaitingGroupLeaveRoomForOthers(t *testing.T) {
 // The group has a leader and is only slow, so the connection is slowed and nothing is refused.
 func TestAFullTaggedConnectionIsOnlySlowedWhileItsGroupServes(t *testing.T) {
 	const writes = 5000
-	r := start(t, func(s *Server) { s.budget.perConn, s.cfg.ElectionTimeout = 64<<10, testTimeout })
+	r := start(t, func(s *Server) { s.Budget.PerConn, s.cfg.ElectionTimeout = 64<<10, testTimeout })
 	c := r.dialTagged()
 	r.stall("a", true)
 	c.flood(times(writes, "SET a 1")...)
@@ -63,7 +64,7 @@ func TestAFullTaggedConnectionIsOnlySlowedWhileItsGroupServes(t *testing.T) {
 }
 
 func TestAGroupWithoutALeaderWaitsAtOnce(t *testing.T) {
-	r := start(t, func(s *Server) { s.budget.perConn, s.cfg.ElectionTimeout = 64<<10, 2*testTimeout })
+	r := start(t, func(s *Server) { s.Budget.PerConn, s.cfg.ElectionTimeout = 64<<10, 2*testTimeout })
 	r.editMap(func(m *cluster.Map) { m.Groups[cluster.GroupOf(cluster.Slot([]byte("a")), testGroups)].Leader = 0 })
 	c := r.dialTagged()
 	r.stall("a", true)
@@ -79,7 +80,7 @@ func TestAGroupWithoutALeaderWaitsAtOnce(t *testing.T) {
 
 // The response's group stops just after its transaction has committed. The other group's read must run twice.
 func TestAFetchThatWaitsHoldsUpNoOtherGroupOnATaggedConnection(t *testing.T) {
-	r, id, value := start(t), testID(1), strings.Repeat("v", 2*maxGuess)
+	r, id, value := start(t), testID(1), strings.Repeat("v", 2*front.MaxGuess)
 	other := r.dial()
 	other.expectExec("[committed …]", "REQ "+id+" EXEC", "SET a "+value, "GET a")
 	other.expect("SET b "+value, "OK")
@@ -100,9 +101,9 @@ func TestAFetchThatWaitsHoldsUpNoOtherGroupOnATaggedConnection(t *testing.T) {
 func TestASmallResponseIsNotGivenUpWhileAnotherIsFetched(t *testing.T) {
 	roomy, id, value := start(t), testID(1), strings.Repeat("v", 3000)
 	roomy.dial().expectExec("[committed …]", "REQ "+id+" EXEC", "SET a "+value, "GET a")
-	r := roomy.startBeside(t, func(s *Server) { s.budget.total, s.budget.maxWait = 8<<10, 0 })
-	r.budget.all.Add(1 << 20) // as if others held it
-	defer r.budget.all.Add(-1 << 20)
+	r := roomy.startBeside(t, func(s *Server) { s.Budget.Total, s.Budget.MaxWait = 8<<10, 0 })
+	r.Budget.All.Add(1 << 20) // as if others held it
+	defer r.Budget.All.Add(-1 << 20)
 	c := r.dialTagged()
 	r.with(func() { r.stallsFetches = true })
 	t.Cleanup(r.resumeFetches)
@@ -111,12 +112,13 @@ func TestASmallResponseIsNotGivenUpWhileAnotherIsFetched(t *testing.T) {
 		r.with(func() { asked = len(r.fetches) > 0 })
 		return asked
 	})
+	before := r.commandsRun.load()
 	c.send("CANCEL a " + id)
 	eventually(t, "the second has found no room", func() (denied bool) {
 		r.eachConn(func(c *conn) {
 			c.mu.Lock()
 			defer c.mu.Unlock()
-			denied = c.lastTag == 2 && (c.calls == 1 || c.lacking.Len() == 1)
+			denied = r.commandsRun.load() == before+1 && (c.Owed() == 1 || c.Waits().Responses == 1)
 		})
 		return denied
 	})
@@ -148,7 +150,7 @@ func TestAnExecWaitsForItsWatchIfTheGroupIsOnlySlowOrTheConnectionOrdinary(t *te
 		r.stall("a", true)
 		c.send("WATCH a", "MULTI", "INCR a", "EXEC")
 		r.waitSubmitted(1)
-		time.Sleep(3 * recheckEvery)
+		time.Sleep(3 * front.RecheckEvery)
 		r.stall("a", false)
 		c.want("…", "…", "…", want)
 	}
@@ -166,7 +168,7 @@ func keyOf(g cluster.GroupID) string {
 // Groups 0 and 1 wait, and group 2 serves. With the real limits, this takes seventeen groups.
 func TestGroupsThatHoldTwiceAConnectionsRoomHoldUpNoOther(t *testing.T) {
 	const room = 900_000 // one value fills it, whatever buffers its call has kept
-	r := start(t, func(s *Server) { s.budget.perConn, s.cfg.ElectionTimeout = room, 2*testTimeout })
+	r := start(t, func(s *Server) { s.Budget.PerConn, s.cfg.ElectionTimeout = room, 2*testTimeout })
 	r.editMap(func(m *cluster.Map) { m.Groups[0].Leader, m.Groups[1].Leader = 0, 0 })
 	c, large := r.dialTagged(), " "+millionBytes
 	r.with(func() { r.stalled[0], r.stalled[1] = true, true })
@@ -179,14 +181,14 @@ func TestGroupsThatHoldTwiceAConnectionsRoomHoldUpNoOther(t *testing.T) {
 
 // holdForOthers counts n bytes as if other connections held them.
 func (r *rig) holdForOthers(t *testing.T, n int64) {
-	r.budget.all.Add(n)
-	t.Cleanup(func() { r.budget.all.Add(-n) })
+	r.Budget.All.Add(n)
+	t.Cleanup(func() { r.Budget.All.Add(-n) })
 }
 
 // Group 0 waits, and group 2 serves. The node is above the ceiling for commands, or above the highest.
 func TestAGroupThatWaitsHoldsUpNoOtherAtTheHardLimit(t *testing.T) {
 	const waiting, later = 100, 500
-	for _, others := range []int64{hardLimit - maxStep/2, 2 * hardLimit} {
+	for _, others := range []int64{front.HardLimit - front.MaxStep/2, 2 * front.HardLimit} {
 		r := start(t, func(s *Server) { s.cfg.ElectionTimeout = 2 * testTimeout })
 		r.editMap(func(m *cluster.Map) { m.Groups[0].Leader = 0 })
 		c := r.dialTagged()
@@ -212,9 +214,9 @@ func (r *rig) waitInTurnAtTheHardLimit(t *testing.T, c *client) (held int64) {
 	c.send(times(each/2, "INCR "+keyOf(0))...)
 	r.waitSubmitted(each / 2)
 	held = r.heldByCalls()
-	r.holdForOthers(t, 2*hardLimit)
+	r.holdForOthers(t, 2*front.HardLimit)
 	c.send(times(each, "INCR "+keyOf(1))...)
-	eventually(t, "the second group has taken the room", func() bool { return r.heldByCalls() > held+smallRoom-2*callCost })
+	eventually(t, "the second group has taken the room", func() bool { return r.heldByCalls() > held+front.SmallRoom-2*front.CallCost })
 	r.editMap(func(m *cluster.Map) { m.Groups[1].Leader = 0 })
 	return held
 }
@@ -223,7 +225,7 @@ func (r *rig) heldByCalls() (sum int64) {
 	r.eachConn(func(c *conn) {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		sum += c.account.held
+		sum += c.Account.Held
 	})
 	return sum
 }
@@ -234,8 +236,8 @@ func TestGroupsThatBeginToWaitAtTheHardLimitShareOneSmallRoom(t *testing.T) {
 	r.with(func() { r.stalled[0], r.stalled[1], r.stalled[2] = true, true, true })
 	before := r.waitInTurnAtTheHardLimit(t, c)
 	c.send(times(100, "INCR "+keyOf(2))...)
-	time.Sleep(3 * recheckEvery)
-	if grown := r.heldByCalls() - before; grown > smallRoom+maxPooled {
+	time.Sleep(3 * front.RecheckEvery)
+	if grown := r.heldByCalls() - before; grown > front.SmallRoom+front.MaxPooled {
 		t.Errorf("the connection has grown by %d bytes", grown)
 	}
 }
@@ -259,7 +261,7 @@ func TestAConnectionWhoseSmallRoomIsHeldByWaitingGroupsIsStillAnswered(t *testin
 // Groups 0 and 1 wait, and group 2 serves. These are the cases in which its write is still held up, or refused.
 func TestGroupsThatWaitNeverHoldUpAnother(t *testing.T) {
 	const room = 64 << 10
-	fill := times(2*room/callCost, "INCR "+keyOf(0))
+	fill := times(2*room/front.CallCost, "INCR "+keyOf(0))
 	for name, test := range map[string]struct {
 		timeout time.Duration
 		prepare func(*testing.T, *rig, *client)
@@ -272,7 +274,7 @@ func TestGroupsThatWaitNeverHoldUpAnother(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			marked := mark.OpenBug(t, "W4", "was held up")
-			r := start(t, func(s *Server) { s.budget.perConn, s.cfg.ElectionTimeout = room, test.timeout })
+			r := start(t, func(s *Server) { s.Budget.PerConn, s.cfg.ElectionTimeout = room, test.timeout })
 			c := r.dialTagged()
 			r.with(func() { r.stalled[0], r.stalled[1] = true, true })
 			test.prepare(t, r, c)

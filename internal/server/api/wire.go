@@ -52,7 +52,9 @@ type wire struct {
 	wantsNews atomic.Bool
 	hasNews   atomic.Bool
 
-	awaitsInput    bool // the reader has executed all that it can
+	quit           bool          // execute nothing more
+	repliedAt      time.Duration // when the socket last took replies
+	awaitsInput    bool          // the reader has executed all that it can
 	readDone       bool
 	writeDone      bool
 	willRecheck    bool
@@ -169,7 +171,7 @@ func (w *wire) wakeSoon() {
 		return
 	}
 	w.willRecheck = true
-	time.AfterFunc(recheckEvery, func() {
+	time.AfterFunc(front.RecheckEvery, func() {
 		w.mu.Lock()
 		w.willRecheck = false
 		w.mu.Unlock()
@@ -186,3 +188,18 @@ func (w *wire) interruptRead() {
 		w.sock.SetReadDeadline(time.Now())
 	}
 }
+
+// Wake implements [front.Driver]. The writer, or a reader that waits, takes the next step.
+func (w *wire) Wake() {
+	w.writing.Wake()
+	w.wakeReader.raise()
+}
+
+// Queued implements [front.Driver].
+func (w *wire) Queued() int { return socket.Unsent(w.rawSock) }
+
+// Work implements [front.Driver].
+func (w *wire) Work(size int) bool { return w.mu.work(size) }
+
+// Grow implements [front.Driver].
+func (*wire) Grow(buf []byte, n int) []byte { return grow(buf, n) }

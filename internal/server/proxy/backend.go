@@ -56,15 +56,15 @@ func (up *upstream) grace(now time.Duration) time.Duration {
 // Map has no news to give, since a proxy has no tagged connections.
 func (b *backend) Map() (*cluster.Map, <-chan struct{}) { return b.upstream.engine.Map(), nil }
 
-// Unserved implements [api.Relay].
+// Unserved implements [front.Relay].
 func (b *backend) Unserved(g cluster.GroupID) time.Duration { return b.upstream.leases.unserved(g) }
 
-// Elected implements [api.Relay].
+// Elected implements [front.Relay].
 func (b *backend) Elected(g cluster.GroupID) time.Duration {
 	return b.upstream.engine.Now() - b.upstream.engine.Elected(g)
 }
 
-// ElectionTimeout implements [api.Relay].
+// ElectionTimeout implements [front.Relay].
 func (b *backend) ElectionTimeout() time.Duration { return b.upstream.engine.ElectionTimeout() }
 
 // Submit takes requests of one source. All are in their lines before any is sent, so that they can travel together.

@@ -1,6 +1,7 @@
-package api
+package front
 
 import (
+	"github.com/tallyhoe/verdict/internal/front/wording"
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/request"
 )
@@ -9,69 +10,69 @@ import (
 // also fit in the server's budget, or a few connections could take all the room that
 // there is. It is refused and does not wait, because those that hold the budget may never read.
 
-// largeReply is the size above which a reply is large. That of a write, or of one key, never is.
-const largeReply = command.MaxResponse
+// LargeReply is the size above which a reply is large. That of a write, or of one key, never is.
+const LargeReply = command.MaxResponse
 
 // seekLarge asks for n more bytes for a large reply, which the caller must add to the account at once.
-func (p *pipeline) seekLarge(n int) roomAnswer {
-	p.account.add(n)
-	overspends := p.account.overspends()
-	p.account.add(-n)
-	if overspends || p.seek(n, forCommands) != granted {
-		p.account.post()
+func (p *Pipeline) seekLarge(n int) roomAnswer {
+	p.Account.add(n)
+	overspends := p.Account.overspends()
+	p.Account.add(-n)
+	if overspends || p.seek(n, ForCommands) != granted {
+		p.Account.post()
 		return refused
 	}
 	return granted
 }
 
-func noRoomForm(dst []byte, _ *call) []byte { return appendFailure(dst, errNoRoom) }
+func noRoomForm(dst []byte, _ *Call) []byte { return wording.AppendFailure(dst, errNoRoom) }
 
 // recount brings k's cost up to date with what it holds and has reserved.
-func (p *pipeline) recount(k *call) {
-	cost := len(k.reqs)*callCost + cap(k.buf) + max(cap(k.request().Items), k.reserve) + k.kept + int(k.fetched)
-	p.account.add(cost - k.cost)
+func (p *Pipeline) recount(k *Call) {
+	cost := len(k.Reqs)*CallCost + cap(k.Buf) + max(cap(k.Request().Items), k.Reserve) + k.Kept + int(k.fetched)
+	p.Account.add(cost - k.cost)
 	k.cost = cost
 }
 
 // mostBelowLarge is the most that the answer to a read takes, if it is not large.
-func (k *call) mostBelowLarge() int { return min(k.reserve+k.values*command.MaxValue, largeReply) }
+func (k *Call) mostBelowLarge() int { return min(k.Reserve+k.Values*command.MaxValue, LargeReply) }
 
 // overcommit lets a read have an answer that is larger than its reserve, which saves a client
 // that sends one command at a time a second round. Few reads use that room, so
 // it is not charged. It has a limit of its own, and is given only while there is room for all.
-func (p *pipeline) overcommit(k *call) {
-	b, extra := p.account.budget, int64(k.mostBelowLarge())
-	if !b.within(forSpeed) {
+func (p *Pipeline) overcommit(k *Call) {
+	b, extra := p.Account.budget, int64(k.mostBelowLarge())
+	if !b.Within(ForSpeed) {
 		return
 	}
-	if b.overcommitted.Add(extra) > b.total/2 {
-		b.overcommitted.Add(-extra)
+	if b.Overcommitted.Add(extra) > b.Total/2 {
+		b.Overcommitted.Add(-extra)
 		return
 	}
 	k.overcommitted = extra
-	k.request().Query.SetLimit(largeReply)
+	k.Request().Query.SetLimit(LargeReply)
 }
 
 // endOvercommit takes back the room that overcommit gave k. What it has used must have been counted.
-func (p *pipeline) endOvercommit(k *call) {
-	if k.cost > smallRoom {
-		p.account.post()
+func (p *Pipeline) endOvercommit(k *Call) {
+	if k.cost > SmallRoom {
+		p.Account.post()
 	}
-	p.account.budget.overcommitted.Add(-k.overcommitted)
+	p.Account.budget.Overcommitted.Add(-k.overcommitted)
 	k.overcommitted = 0
 }
 
 // widen gives more room to a read whose answer did not fit, and reports whether it may run again yet.
 // The answer's size is not known, so the room doubles each time, and a large read holds at most twice its need.
-func (p *pipeline) widen(k *call) bool {
-	r := k.request()
-	limit := min(max(2*r.Query.Limit(), largeReply), command.MaxReply)
+func (p *Pipeline) widen(k *Call) bool {
+	r := k.Request()
+	limit := min(max(2*r.Query.Limit(), LargeReply), command.MaxReply)
 	reserve, got := limit, notYet
-	if limit > largeReply {
-		got = p.seekLarge(reserve - k.reserve)
+	if limit > LargeReply {
+		got = p.seekLarge(reserve - k.Reserve)
 	} else {
 		reserve = k.mostBelowLarge()
-		got = p.seek(reserve-k.reserve, forCommands)
+		got = p.seek(reserve-k.Reserve, ForCommands)
 	}
 	switch {
 	case got == granted:
@@ -82,36 +83,36 @@ func (p *pipeline) widen(k *call) bool {
 		return false
 	default: // it runs once more to keep its slot's order, and is not truncated again
 		limit, reserve = 0, 0
-		k.form, k.values, r.Items = noRoomForm, 0, nil
+		k.form, k.Values, r.Items = noRoomForm, 0, nil
 	}
 	r.Query.SetLimit(limit)
-	k.reserve = reserve
+	k.Reserve = reserve
 	p.recount(k)
 	return true
 }
 
 // roomToShow returns about how large k's reply is, or 0 if it is small. A response can be much smaller than
 // its reply, since an error is stored as a code. If there is no room for the difference, k goes without its responses.
-func (p *pipeline) roomToShow(k *call) int {
+func (p *Pipeline) roomToShow(k *Call) int {
 	size := 0
-	for i := range k.reqs {
-		if r := &k.reqs[i]; r.Outcome.Result.BodySize() > 0 && !r.LacksResponse() && size < command.MaxReply {
-			size += shownSize(r.Reply())
+	for i := range k.Reqs {
+		if r := &k.Reqs[i]; r.Outcome.Result.BodySize() > 0 && !r.LacksResponse() && size < command.MaxReply {
+			size += wording.ShownSize(r.Reply())
 		}
 	}
 	size = min(size, command.MaxReply)
-	switch more := size + len(k.reqs)*verdictRoom - k.cost; {
+	switch more := size + len(k.Reqs)*verdictRoom - k.cost; {
 	case more <= smallAnswer:
 		return size
-	case size > largeReply && k.kind() == request.Fate:
+	case size > LargeReply && k.kind() == request.Fate:
 		if p.seekLarge(more) == granted {
 			return size
 		}
-	case p.seek(more, forAnswers) == granted:
+	case p.seek(more, ForAnswers) == granted:
 		return size
 	}
-	for i := range k.reqs {
-		k.reqs[i].Response = nil
+	for i := range k.Reqs {
+		k.Reqs[i].Response = nil
 	}
 	if k.kind() == request.Fate {
 		k.form = noRoomForm

@@ -1,4 +1,4 @@
-package api
+package front
 
 import (
 	"sync/atomic"
@@ -57,31 +57,31 @@ func (e *elections) note(m *cluster.Map, now election) (found bool) {
 //
 // Input can run out between two commands while the client's machine has more. So the scripts that follow a caught one are caught too,
 // until the connection's backlog has committed. If one has been cancelled instead, the rest would hardly be in time either.
-func (c *conn) takeUnread(r *request.Request, next decision) bool {
-	script := c.client.command.script != noScript
+func (p *Pipeline) takeUnread(r *request.Request, next decision) bool {
+	script := p.Command.IsScript
 	if r.Kind != request.Write || (r.ID.IsZero() || r.Plain()) && !script || r.FailFast {
 		return false
 	}
-	e := &c.server.elections
+	e := &p.env.elections
 	latest := &(*e.latest.Load())[r.Group]
-	since, timeout := c.now-latest.at, max(latest.timeout, leastTimeout)
-	if c.calls <= c.intake.followers {
-		c.intake.scriptCaught = 0
+	since, timeout := p.Now-latest.at, max(latest.timeout, leastTimeout)
+	if p.calls <= p.intake.followers {
+		p.intake.scriptCaught = 0
 	}
-	cameBefore := c.intake.behindSince < latest.at || script && max(c.intake.scriptCaught, c.intake.scriptCancelled) >= latest.at
-	recent := since < 2*timeout || script && c.intake.behindSince < latest.at && since < starvedTimeouts*timeout
+	cameBefore := p.intake.behindSince < latest.at || script && max(p.intake.scriptCaught, p.intake.scriptCancelled) >= latest.at
+	recent := since < 2*timeout || script && p.intake.behindSince < latest.at && since < starvedTimeouts*timeout
 	if !cameBefore || !recent || e.taken.Load() >= mostUnread {
 		return false
 	}
-	if next == wait && since < timeout || next != take && c.intake.resending(c.now) {
+	if next == wait && since < timeout || next != take && p.intake.resending(p.Now) {
 		return false
 	}
 	r.CaughtBy = latest.term
 	if script {
-		c.intake.scriptCaught = c.now
-		c.intake.followers++
-		if c.intake.behindSince < latest.at || next != take {
-			c.intake.followers = 0
+		p.intake.scriptCaught = p.Now
+		p.intake.followers++
+		if p.intake.behindSince < latest.at || next != take {
+			p.intake.followers = 0
 		}
 	}
 	e.taken.Add(int64(r.Cost()))
@@ -89,8 +89,8 @@ func (c *conn) takeUnread(r *request.Request, next decision) bool {
 }
 
 // takeLeaderless marks a script that is read while the map names no leader. The core may know of one already, and would take it for new.
-func (c *conn) takeLeaderless(r *request.Request) {
-	if c.client.command.script != noScript && r.Kind == request.Write && !r.FailFast {
+func (p *Pipeline) takeLeaderless(r *request.Request) {
+	if p.Command.IsScript && r.Kind == request.Write && !r.FailFast {
 		r.CaughtBy = request.EndlessTerm
 	}
 }

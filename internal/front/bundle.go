@@ -1,9 +1,9 @@
-package api
+package front
 
 import (
 	"math/bits"
-	"sync"
 
+	"github.com/tallyhoe/verdict/internal/front/wording"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/flow"
@@ -21,7 +21,7 @@ import (
 const (
 	// A bundle takes no read that would bring its query, or the room for its answer, above these.
 	maxBundleQuery  = 4 << 10
-	maxBundleAnswer = 128 * minGuess
+	maxBundleAnswer = 128 * MinGuess
 
 	memberCost = 32
 )
@@ -30,7 +30,7 @@ const (
 type bundle struct {
 	members []member
 	query   command.Query
-	answer  *command.Items // from answerPools
+	answer  *command.Items // from a pool
 	own     command.Items  // the call's buffer, meanwhile
 }
 
@@ -43,13 +43,6 @@ type member struct {
 	end     int32 // of its keys in the query
 }
 
-var (
-	bundlePool = sync.Pool{New: func() any { return new(bundle) }}
-
-	// answerPools[i] keeps buffers of minGuess << i bytes.
-	answerPools [8]sync.Pool
-)
-
 // openReads is the reads in a connection's batch that others may join.
 type openReads struct {
 	byGroup []openRead
@@ -57,32 +50,31 @@ type openReads struct {
 }
 
 type openRead struct {
-	call *call
+	call *Call
 	cmd  *syntax.Command
 }
 
 const openReadCost = 20
 
-// startValuesRead starts a read of the values of some keys of one slot.
-func (c *conn) startValuesRead(cmd *syntax.Command, slot int, keys [][]byte, f form) {
-	g := c.groupOf(slot)
-	if c.open.byGroup != nil && c.join(c.open.byGroup[g], cmd, keys) {
-		c.sampleJoined(g, keys)
+// StartValuesRead starts a read of the values of some keys of one slot.
+func (p *Pipeline) StartValuesRead(cmd *syntax.Command, slot int, keys [][]byte, f Form) {
+	g := p.GroupOf(slot)
+	if p.open.byGroup != nil && p.join(p.open.byGroup[g], cmd, keys) {
 		return
 	}
-	k := c.newRead(slot, keys, nil, f)
-	r := k.request()
-	c.start(k)
-	running := len(c.batch) > 0 && c.batch[len(c.batch)-1] == r // and not shed or dismissed
-	if c.tagged && running && k.work > 0 {
-		c.openToOthers(g, openRead{k, cmd})
+	k := p.NewRead(slot, keys, nil, f)
+	r := k.Request()
+	p.Start(k)
+	running := len(p.batch) > 0 && p.batch[len(p.batch)-1] == r // and not shed or dismissed
+	if p.tagged && running && k.work > 0 {
+		p.openToOthers(g, openRead{k, cmd})
 	}
 }
 
-func (p *pipeline) openToOthers(g cluster.GroupID, read openRead) {
+func (p *Pipeline) openToOthers(g cluster.GroupID, read openRead) {
 	o := &p.open
 	if o.byGroup == nil {
-		o.byGroup = make([]openRead, p.env.groups)
+		o.byGroup = make([]openRead, p.env.Groups)
 	}
 	if earlier := o.byGroup[g].call; earlier != nil {
 		earlier.closeBundle()
@@ -102,113 +94,113 @@ func (o *openReads) closeAll() {
 }
 
 // join adds a read to first's call, if it may, and reports whether it has.
-func (c *conn) join(first openRead, cmd *syntax.Command, keys [][]byte) bool {
+func (p *Pipeline) join(first openRead, cmd *syntax.Command, keys [][]byte) bool {
 	k := first.call
-	if k == nil || k.version != c.version {
+	if k == nil || k.Version != p.Version {
 		return false
 	}
-	r, want := k.request(), len(keys)*int(c.guess)
-	fits := k.reserve+want <= maxBundleAnswer && len(r.Query)+sizeOf(keys) <= maxBundleQuery
-	if !fits || !c.account.budget.within(forSpeed) || c.overfull || c.intake.decide(c.now, r, 0) != take {
+	r, want := k.Request(), len(keys)*int(p.guess)
+	fits := k.Reserve+want <= maxBundleAnswer && len(r.Query)+SizeOf(keys) <= maxBundleQuery
+	if !fits || !p.Account.budget.Within(ForSpeed) || p.overfull || p.intake.decide(p.Now, r, 0) != take {
 		return false
 	}
 	if k.bundle == nil {
-		c.beginBundle(k, first.cmd)
+		p.beginBundle(k, first.cmd)
 	}
-	b, reserve := k.bundle, c.claimAnswer(want)
+	b, reserve := k.bundle, p.claimAnswer(want)
 	b.query = withKeys(b.query, keys)
-	c.lastTag++
-	b.members = append(b.members, member{c.lastTag, cmd, int32(len(keys)), int32(reserve), int32(len(b.query))})
+	p.lastTag++
+	b.members = append(b.members, member{p.lastTag, cmd, int32(len(keys)), int32(reserve), int32(len(b.query))})
 
 	work := flow.ReadCost(command.ValuesHeader + len(b.query) - len(r.Query))
 	k.work += int32(work)
-	c.loads[r.Group].work += int32(work)
-	c.intake.outstanding += work
+	p.loads[r.Group].work += int32(work)
+	p.intake.outstanding += work
 
 	r.Query, r.Joined = b.query, r.Joined+1
-	k.values, k.reserve = k.values+len(keys), k.reserve+reserve
-	k.kept = int(r.Joined)*callCost + cap(r.Items) + cap(b.query) + cap(b.members)*memberCost
-	c.recount(k)
-	c.account.claimed = 0
-	c.calls++
-	c.mostCalls = max(c.mostCalls, c.calls)
+	k.Values, k.Reserve = k.Values+len(keys), k.Reserve+reserve
+	k.Kept = int(r.Joined)*CallCost + cap(r.Items) + cap(b.query) + cap(b.members)*memberCost
+	p.recount(k)
+	p.Account.claimed = 0
+	p.calls++
+	p.mostCalls = max(p.mostCalls, p.calls)
 	return true
 }
 
 // beginBundle makes the read k, whose command is cmd, the first member of a bundle.
-func (p *pipeline) beginBundle(k *call, cmd *syntax.Command) {
+func (p *Pipeline) beginBundle(k *Call, cmd *syntax.Command) {
 	if k.overcommitted > 0 {
 		p.endOvercommit(k)
 	}
-	b := bundlePool.Get().(*bundle)
-	b.query = append(b.query[:0], k.request().Query...)
-	b.members = append(b.members[:0], member{k.tag, cmd, int32(k.values), int32(k.reserve), int32(len(b.query))})
+	b := p.env.pools.bundles.get()
+	b.query = append(b.query[:0], k.Request().Query...)
+	b.members = append(b.members[:0], member{k.tag, cmd, int32(k.Values), int32(k.Reserve), int32(len(b.query))})
 	k.bundle, k.form = b, bundleForm
 	prefetch.Room(b.query)
 	prefetch.Room(b.members)
 }
 
 // closeBundle limits the answer to k's bundle, if it has one, and gives it a buffer that is no larger than the reserve.
-func (k *call) closeBundle() {
-	b, r := k.bundle, k.request()
+func (k *Call) closeBundle() {
+	b, r := k.bundle, k.Request()
 	if b == nil {
 		return
 	}
-	r.Query.SetLimit(k.reserve)
-	class := answerClass(k.reserve)
-	b.answer, _ = answerPools[class].Get().(*command.Items)
-	if b.answer == nil {
-		b.answer = new(make(command.Items, 0, minGuess<<class))
+	r.Query.SetLimit(k.Reserve)
+	class := answerClass(k.Reserve)
+	b.answer = k.pipeline.env.pools.answers[class].get()
+	if *b.answer == nil {
+		*b.answer = make(command.Items, 0, MinGuess<<class)
 	}
 	b.own, r.Items = r.Items, *b.answer
 }
 
-func answerClass(size int) int { return bits.Len(uint(size/minGuess)) - 1 }
+func answerClass(size int) int { return bits.Len(uint(size/MinGuess)) - 1 }
 
 // endBundle gives back what k's bundle holds.
-func (k *call) endBundle() {
-	b := k.bundle
-	answerPools[answerClass(cap(*b.answer))].Put(b.answer)
-	k.request().Items, k.bundle = b.own, nil
+func (k *Call) endBundle() {
+	b, env := k.bundle, k.pipeline.env
+	env.pools.answers[answerClass(cap(*b.answer))].put(b.answer, env.Orderly)
+	k.Request().Items, k.bundle = b.own, nil
 	b.answer, b.own = nil, nil
-	bundlePool.Put(b)
+	env.pools.bundles.put(b, env.Orderly)
 }
 
 // bundleForm appends the replies of all members. The first has been given its tag.
-func bundleForm(dst []byte, k *call) []byte {
-	err, rest := readFailure(k.request()), k.request().Items
+func bundleForm(dst []byte, k *Call) []byte {
+	err, rest := ReadFailure(k.Request()), k.Request().Items
 	for i, m := range k.bundle.members {
 		if i > 0 {
 			dst = resp.AppendInt(resp.AppendArray(dst, 2), m.tag)
 		}
 		if err != "" {
-			dst = appendFailure(dst, err)
+			dst = wording.AppendFailure(dst, err)
 			continue
 		}
 		var items command.Items
 		items, rest = rest.Cut(int(m.values))
-		dst = appendRead(dst, k.version, m.cmd, int(m.values), items)
+		dst = wording.AppendRead(dst, k.Version, m.cmd, int(m.values), items)
 	}
 	return dst
 }
 
 // split ends a bundle whose answer did not fit, and runs each member in a call of its own. So only
 // the large ones go on to wait for room, and none is refused for the size of the others.
-func (p *pipeline) split(whole *call) {
+func (p *Pipeline) split(whole *Call) {
 	b, start := whole.bundle, int32(command.ValuesHeader)
 	for _, m := range b.members {
-		k := &call{
-			pipeline: whole.pipeline, command: whole.command, version: whole.version, tag: m.tag, slot: noSlot,
-			form: readForm(m.cmd), values: int(m.values), reserve: int(m.reserve),
+		k := &Call{
+			pipeline: whole.pipeline, command: whole.command, Style: whole.Style, tag: m.tag, Slot: NoSlot,
+			form: ReadForm(m.cmd), Values: int(m.values), Reserve: int(m.reserve),
 		}
-		k.reqs, k.buf = k.one[:], append(command.NewQuery(nil, command.Values), b.query[start:m.end]...)
-		r := k.request()
-		r.Kind, r.Group, r.Query = request.Read, whole.request().Group, k.buf
-		r.Query.SetLimit(k.reserve)
+		k.Reqs, k.Buf = k.one[:], append(command.NewQuery(nil, command.Values), b.query[start:m.end]...)
+		r := k.Request()
+		r.Kind, r.Group, r.Query = request.Read, whole.Request().Group, k.Buf
+		r.Query.SetLimit(k.Reserve)
 		p.recount(k)
 		p.run(round{head: k, n: 1})
 		start = m.end
 	}
-	p.account.add(-whole.cost)
-	whole.recycle()
+	p.Account.add(-whole.cost)
+	whole.Recycle()
 }

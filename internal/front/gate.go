@@ -1,4 +1,4 @@
-package api
+package front
 
 import (
 	"encoding/binary"
@@ -12,9 +12,9 @@ import (
 
 const senderPeriod = 250 * time.Millisecond
 
-// A gate counts the work that all connections have outstanding at the node, and holds
+// A Gate counts the work that all connections have outstanding at the node, and holds
 // the grant and the total that its governor has last named. It is safe for concurrent use.
-type gate struct {
+type Gate struct {
 	outstanding, senders   atomic.Int64 // cost, and the connections that have any
 	allowance, span, total atomic.Int64
 	queue                  atomic.Int64
@@ -31,24 +31,25 @@ type gate struct {
 	recentIDs [1 << 16]atomic.Uint32 // fingerprints; a later ID overwrites an earlier one
 }
 
-func (g *gate) setUp(trust int) {
+// SetUp comes first. See [flow.NewGovernor].
+func (g *Gate) SetUp(trust int) {
 	g.governor = flow.NewGovernor(trust)
 	g.publish()
 }
 
-func (g *gate) setElectionTimeout(timeout time.Duration) {
+func (g *Gate) setElectionTimeout(timeout time.Duration) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.governor.SetElectionTimeout(timeout)
 	g.publish()
 }
 
-func (g *gate) grant() flow.Grant {
+func (g *Gate) grant() flow.Grant {
 	return flow.Grant{Allowance: int(g.allowance.Load()), Span: time.Duration(g.span.Load())}
 }
 
 // observe takes in what one connection has been served. counted is that connection's note of its latest period.
-func (g *gate) observe(now time.Duration, served flow.Sample, counted *int64, storms bool) {
+func (g *Gate) observe(now time.Duration, served flow.Sample, counted *int64, storms bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if period := 1 + int64(now/senderPeriod); period > g.period {
@@ -66,7 +67,7 @@ func (g *gate) observe(now time.Duration, served flow.Sample, counted *int64, st
 	g.publish()
 }
 
-func (g *gate) publish() {
+func (g *Gate) publish() {
 	grant := g.governor.Grant()
 	g.allowance.Store(int64(grant.Allowance))
 	g.span.Store(int64(grant.Span))
@@ -75,7 +76,7 @@ func (g *gate) publish() {
 }
 
 // sawBefore notes id, and reports whether some connection has lately sent it too.
-func (g *gate) sawBefore(id outcome.ID) bool {
+func (g *Gate) sawBefore(id outcome.ID) bool {
 	const mixer = 0x9e3779b97f4a7c15
 	hash := (binary.BigEndian.Uint64(id[:8])*mixer ^ binary.BigEndian.Uint64(id[8:])) * mixer
 	fingerprint := uint32(hash>>16) | 1
@@ -83,9 +84,9 @@ func (g *gate) sawBefore(id outcome.ID) bool {
 }
 
 // NoteWriteTime says what disks and links alone make a write take. See [flow.Governor.SetWriteTime].
-func (s *Server) NoteWriteTime(d time.Duration) {
-	if int64(d) != s.gate.writeTime.Load() {
-		s.gate.writeTime.Store(int64(d))
+func (g *Gate) NoteWriteTime(d time.Duration) {
+	if int64(d) != g.writeTime.Load() {
+		g.writeTime.Store(int64(d))
 	}
 }
 
@@ -94,12 +95,13 @@ type Flow struct {
 	Stay   time.Duration // see [flow.Governor.Stay]
 	Paused time.Duration // for how long connections have been left unread, in sum
 	Shed   int64         // commands that were refused as they were read
+
+	Outstanding, Senders int64 // the cost of the requests that are open, and the connections that have any
 }
 
-// Flow returns the figures as of now.
-func (s *Server) Flow() Flow {
-	g := &s.gate
+// Figures returns them as of now.
+func (g *Gate) Figures() Flow {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return Flow{Stay: g.governor.Stay(), Paused: time.Duration(g.paused.Load()), Shed: g.shed.Load()}
+	return Flow{g.governor.Stay(), time.Duration(g.paused.Load()), g.shed.Load(), g.outstanding.Load(), g.senders.Load()}
 }

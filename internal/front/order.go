@@ -1,4 +1,4 @@
-package api
+package front
 
 import (
 	"github.com/tallyhoe/verdict/internal/model/command"
@@ -7,17 +7,17 @@ import (
 
 const (
 	// maxSequence is what the calls of one sequence may cost.
-	maxSequence = command.MaxParts * callCost
+	maxSequence = command.MaxParts * CallCost
 
-	// maxBacklog is what a connection's calls that had to wait may weigh: a few
+	// MaxBacklog is what a connection's calls that had to wait may weigh: a few
 	// rounds' worth, so that it is never owed replies for long. Each weighs its
 	// cost, unless no sequence can take it and it may need a round of its own.
-	maxBacklog  = 4 * maxSequence
-	aloneWeight = maxBacklog / 64
+	MaxBacklog  = 4 * maxSequence
+	aloneWeight = MaxBacklog / 64
 )
 
 // A slotOrder makes an ordinary connection's commands on one slot take effect in
-// the order sent. The Backend keeps writes in order, and reads, and FATE
+// the order sent. The Cluster keeps writes in order, and reads, and FATE
 // questions, and the parts of a sequence. So a slot's calls go in rounds of one of
 // those four sorts, and each round waits for the last.
 type slotOrder struct {
@@ -32,7 +32,7 @@ type slotOrder struct {
 //  2. If open, every call has been started, and they are of one kind and not truncated.
 //  3. If nothing is running, the head is truncated.
 type slotQueue struct {
-	head, tail *call
+	head, tail *Call
 	running    int32
 	open       bool
 
@@ -43,12 +43,12 @@ type slotQueue struct {
 
 // A round is the first n calls from head on, which may now run.
 type round struct {
-	head     *call
+	head     *Call
 	n        int32
 	sequence bool
 }
 
-func (l round) calls(yield func(*call) bool) {
+func (l round) calls(yield func(*Call) bool) {
 	for k := l.head; l.n > 0 && yield(k); l.n-- {
 		k = k.nextInSlot
 	}
@@ -56,11 +56,11 @@ func (l round) calls(yield func(*call) bool) {
 
 func newSlotOrder() slotOrder { return slotOrder{queues: map[int]slotQueue{}} }
 
-func (o *slotOrder) hasRoom() bool { return o.backlog < maxBacklog }
+func (o *slotOrder) hasRoom() bool { return o.backlog < MaxBacklog }
 
 // enter puts k at the end of its queue, and reports whether it may run now.
-func (o *slotOrder) enter(k *call) bool {
-	l, exists := o.queues[k.slot]
+func (o *slotOrder) enter(k *Call) bool {
+	l, exists := o.queues[k.Slot]
 	if exists {
 		l.open = l.open && l.tail.kind() == k.kind()
 		l.tail.nextInSlot, l.tail = k, k
@@ -76,14 +76,14 @@ func (o *slotOrder) enter(k *call) bool {
 		}
 		o.backlog += k.weight
 	}
-	o.queues[k.slot] = l
+	o.queues[k.Slot] = l
 	return l.open
 }
 
 // leave notes that k is answered, truncated or held again. It marks the calls that
 // this makes ready, and returns those that it sets free.
-func (o *slotOrder) leave(k *call) (next round) {
-	l := o.queues[k.slot]
+func (o *slotOrder) leave(k *Call) (next round) {
+	l := o.queues[k.Slot]
 	l.running--
 	l.open = l.open && k.state != truncated
 	if k.state == held {
@@ -96,7 +96,7 @@ func (o *slotOrder) leave(k *call) (next round) {
 		o.backlog -= l.head.weight
 	}
 	if l.head == nil {
-		delete(o.queues, k.slot)
+		delete(o.queues, k.Slot)
 		return next
 	}
 	if l.running == 0 && l.head.state != truncated {
@@ -105,7 +105,7 @@ func (o *slotOrder) leave(k *call) (next round) {
 			next = l.releaseAlike()
 		}
 	}
-	o.queues[k.slot] = l
+	o.queues[k.Slot] = l
 	return next
 }
 
@@ -113,11 +113,11 @@ func (o *slotOrder) isStill(slot int) bool { return o.queues[slot].running == 0 
 
 // repeat returns the truncated head of a queue that is still. The reads
 // behind it run again too, lest they show an older state than it does.
-func (o *slotOrder) repeat(k *call) round {
-	l := o.queues[k.slot]
+func (o *slotOrder) repeat(k *Call) round {
+	l := o.queues[k.Slot]
 	k.state = held
 	next := l.releaseAlike()
-	o.queues[k.slot] = l
+	o.queues[k.Slot] = l
 	return next
 }
 
@@ -135,7 +135,7 @@ func (l *slotQueue) releaseAlike() round {
 // rounds or more: every replica must perform its reads. The call at which the
 // last sequence ended would end this one too, so that goes the ordinary way.
 func (l *slotQueue) releaseSequence() round {
-	if l.head.request().Skipped {
+	if l.head.Request().Skipped {
 		return round{}
 	}
 	var n, turns int32
@@ -154,7 +154,7 @@ func (l *slotQueue) releaseSequence() round {
 }
 
 // fitsSequence reports whether k is a read, or a write that may be tried again and is no EXEC or WATCH.
-func (k *call) fitsSequence() bool {
-	r := k.request()
+func (k *Call) fitsSequence() bool {
+	r := k.Request()
 	return r.Kind == request.Read || r.Kind == request.Write && !r.FailFast && r.Since == 0 && r.Write.CanBePart()
 }

@@ -1,4 +1,4 @@
-package api
+package front
 
 import (
 	"cmp"
@@ -7,6 +7,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/model/request"
+	"github.com/tallyhoe/verdict/internal/model/syntax"
 )
 
 // Writes and questions for a group that cannot serve keep their room for as long as it waits. If they
@@ -15,10 +16,10 @@ import (
 // here, since the node ends them in time.
 
 // errGroupWaits begins with the words that the Go client knows it by.
-const errGroupWaits failure = "NOTREADY this connection is full of commands for groups that wait, and the key's is one; this command was not executed, so send it again later"
+const errGroupWaits syntax.Failure = "NOTREADY this connection is full of commands for groups that wait, and the key's is one; this command was not executed, so send it again later"
 
 // errOthersWait does too.
-const errOthersWait failure = "NOTREADY this connection is full of commands for groups that wait, and has room only for small ones; this command was not executed, so send it again later"
+const errOthersWait syntax.Failure = "NOTREADY this connection is full of commands for groups that wait, and has room only for small ones; this command was not executed, so send it again later"
 
 // A groupLoad is a tagged connection's unanswered writes and questions for one group.
 type groupLoad struct {
@@ -32,11 +33,11 @@ type groupLoad struct {
 const groupLoadCost = 24
 
 // noteStart adds a tagged call to its group's load.
-func (p *pipeline) noteStart(k *call) {
+func (p *Pipeline) noteStart(k *Call) {
 	if p.loads == nil {
-		p.loads = make([]groupLoad, p.env.groups)
+		p.loads = make([]groupLoad, p.env.Groups)
 	}
-	load := &p.loads[k.request().Group]
+	load := &p.loads[k.Request().Group]
 	load.work += k.work
 	if k.kind() == request.Read {
 		return
@@ -47,8 +48,8 @@ func (p *pipeline) noteStart(k *call) {
 }
 
 // noteAnswer takes it off again. An answer that a node can give without the group does not show that the group serves.
-func (p *pipeline) noteAnswer(k *call) {
-	r := k.request()
+func (p *Pipeline) noteAnswer(k *Call) {
+	r := k.Request()
 	load := &p.loads[r.Group]
 	load.cost -= k.load
 	k.load = 0
@@ -58,8 +59,8 @@ func (p *pipeline) noteAnswer(k *call) {
 
 // waitingCost judges which groups wait, and returns their load. A group waits
 // if it has no leader, or has answered nothing of its load for an election timeout.
-func (p *pipeline) waitingCost() (sum int64) {
-	now, timeout := p.env.uptime(), p.electionTimeout()
+func (p *Pipeline) waitingCost() (sum int64) {
+	now, timeout := p.env.Clock(), p.electionTimeout()
 	for g := range p.loads {
 		load := &p.loads[g]
 		if load.moved {
@@ -81,8 +82,8 @@ type stalledSum struct {
 
 // stalledWork returns how much of what the intake counts is for groups that wait.
 // That visits every group, so it is done once for a run of commands that are shed.
-func (p *pipeline) stalledWork() (sum int) {
-	if last := p.stalled; last.now == p.now && last.outstanding == p.intake.outstanding {
+func (p *Pipeline) stalledWork() (sum int) {
+	if last := p.stalled; last.now == p.Now && last.outstanding == p.intake.outstanding {
 		return last.sum
 	}
 	p.waitingCost()
@@ -91,39 +92,39 @@ func (p *pipeline) stalledWork() (sum int) {
 			sum += int(load.work)
 		}
 	}
-	p.stalled = stalledSum{p.now, p.intake.outstanding, sum}
+	p.stalled = stalledSum{p.Now, p.intake.outstanding, sum}
 	return sum
 }
 
 // electionTimeout is for a tagged connection only.
-func (p *pipeline) electionTimeout() time.Duration {
-	return cmp.Or(p.told.Settings.ElectionTimeout, p.env.cfg.ElectionTimeout)
+func (p *Pipeline) electionTimeout() time.Duration {
+	return cmp.Or(p.told.Settings.ElectionTimeout, p.env.ElectionTimeout)
 }
 
-// groupWaits reports whether the connection is tagged, and has a load for g that waits.
-func (p *pipeline) groupWaits(g cluster.GroupID) bool {
+// GroupWaits reports whether the connection is tagged, and has a load for g that waits.
+func (p *Pipeline) GroupWaits(g cluster.GroupID) bool {
 	return p.loads != nil && p.waitingCost() > 0 && p.loads[g].waits
 }
 
 // hasRoomBesideWaiting reports whether a full connection may go on for the groups that do not wait.
 // Their room is small, since any of them may turn out to wait too, and then keeps what it has.
-func (p *pipeline) hasRoomBesideWaiting() bool {
+func (p *Pipeline) hasRoomBesideWaiting() bool {
 	if p.loads == nil {
 		return false
 	}
-	a := &p.account
-	rest := a.held - p.waitingCost()
-	room := a.budget.perConn / 16
+	a := &p.Account
+	rest := a.Held - p.waitingCost()
+	room := a.budget.PerConn / 16
 	if p.takesOnlySmall() {
-		room = min(room, smallRoom)
+		room = min(room, SmallRoom)
 	}
-	return a.allows(rest) && rest < room && a.held < 3*a.budget.perConn
+	return a.allows(rest) && rest < room && a.Held < 3*a.budget.PerConn
 }
 
 // takesOnlySmall reports whether so many groups have begun to wait, one after another, that
 // the rest must do with small commands. Then all groups together can add little more.
-func (p *pipeline) takesOnlySmall() bool {
-	return p.overfull && p.account.held >= 2*p.account.budget.perConn
+func (p *Pipeline) takesOnlySmall() bool {
+	return p.overfull && p.Account.Held >= 2*p.Account.budget.PerConn
 }
 
 // An exemption leaves the load of groups that wait out of a connection's smallRoom, while the node has no room
@@ -135,37 +136,37 @@ type exemption struct {
 }
 
 // exemptWaiting brings the exemption up to date.
-func (p *pipeline) exemptWaiting() {
-	a, e := &p.account, &p.exemption
-	if p.loads == nil || a.budget.all.Load()+smallRoom <= a.bytes(forCommands) {
+func (p *Pipeline) exemptWaiting() {
+	a, e := &p.Account, &p.exemption
+	if p.loads == nil || a.budget.All.Load()+SmallRoom <= a.Bytes(ForCommands) {
 		*e = exemption{}
 		return
 	}
-	if !e.short || a.held <= smallRoom {
-		e.short, e.most = true, a.held
+	if !e.short || a.Held <= SmallRoom {
+		e.short, e.most = true, a.Held
 	}
-	e.most = min(e.most, a.held)
+	e.most = min(e.most, a.Held)
 	e.bytes = min(e.most, p.waitingCost())
 }
 
 // lostSmallRoom reports whether groups that wait leave less than n bytes of the small room, and nothing else is held.
 // Nothing will give that room back in time, so commands are refused. A client that keeps its credit turns to another node by itself.
-func (p *pipeline) lostSmallRoom(n int) bool {
-	if p.loads == nil || p.account.reserved {
+func (p *Pipeline) lostSmallRoom(n int) bool {
+	if p.loads == nil || p.Account.reserved {
 		return false
 	}
 	waiting := p.waitingCost()
-	return waiting-p.exemption.bytes+p.account.claimed+int64(n) > smallRoom && p.account.held == waiting
+	return waiting-p.exemption.bytes+p.Account.claimed+int64(n) > SmallRoom && p.Account.Held == waiting
 }
 
-// refuseIfWaiting fails if the connection is full, and g is one of the groups that fill it, or the command is too large for what is left.
-func (p *pipeline) refuseIfWaiting(g cluster.GroupID, a attempt) error {
-	needsExemption := p.exemption.bytes > 0 && p.account.held+p.account.claimed > smallRoom
+// RefuseIfWaiting fails if the connection is full, and g is one of the groups that fill it, or the command is too large for what is left.
+func (p *Pipeline) RefuseIfWaiting(g cluster.GroupID, a Attempt) error {
+	needsExemption := p.exemption.bytes > 0 && p.Account.Held+p.Account.claimed > SmallRoom
 	switch {
-	case !p.overfull && !needsExemption || a.failFast || p.loads == nil:
+	case !p.overfull && !needsExemption || a.FailFast || p.loads == nil:
 	case p.loads[g].waits:
 		return errGroupWaits
-	case p.takesOnlySmall() && p.account.claimed > smallRoom:
+	case p.takesOnlySmall() && p.Account.claimed > SmallRoom:
 		return errOthersWait
 	}
 	return nil

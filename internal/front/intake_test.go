@@ -1,4 +1,4 @@
-package api
+package front
 
 import (
 	"testing"
@@ -11,8 +11,8 @@ import (
 
 func TestInputThatWaitsForALoopShortensTheSpan(t *testing.T) {
 	for unread, want := range map[time.Duration]bool{5 * time.Millisecond: false, 150 * time.Millisecond: true} {
-		in := intake{gate: new(gate), clientKeeps: true, unread: unread}
-		in.gate.setUp(flow.Trust)
+		in := intake{gate: new(Gate), clientKeeps: true, unread: unread}
+		in.gate.SetUp(flow.Trust)
 		in.gate.writeTime.Store(int64(time.Millisecond))
 		write := &request.Request{Kind: request.Write, Outcome: outcome.Outcome{Status: outcome.Committed}}
 		for now := time.Millisecond; now < time.Second; now += time.Millisecond {

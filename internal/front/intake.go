@@ -1,4 +1,4 @@
-package api
+package front
 
 import (
 	"time"
@@ -27,7 +27,7 @@ const (
 // Leaving input unread never ends a storm of resends, since all answers stay late.
 // So the excess of a connection that storms is refused.
 type intake struct {
-	gate        *gate
+	gate        *Gate
 	clientKeeps bool // the credit
 	told        told // to that client
 	credit      flow.Credit

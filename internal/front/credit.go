@@ -1,0 +1,170 @@
+package front
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/front/wording"
+	"github.com/tallyhoe/verdict/internal/model/flow"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
+	"github.com/tallyhoe/verdict/internal/model/request"
+	"github.com/tallyhoe/verdict/internal/model/syntax"
+)
+
+// This file carries out what a connection's intake decides.
+
+// These begin with the words that the Go client knows them by.
+const (
+	errOverloadedRead syntax.Failure = "REFUSED this node is overloaded; send less, and wait for each answer before you send its command again"
+	errOverloaded     syntax.Failure = "NOTREADY this node is overloaded, and did not execute the command; wait for each answer before you send its command again"
+)
+
+// retryShed is the hint that goes with the refusal of a FAILFAST write.
+const retryShed = 20 * time.Millisecond
+
+// KeepCredit notes whether the client keeps its own credit.
+func (p *Pipeline) KeepCredit(keeps bool) { p.intake.clientKeeps, p.Account.reserved = keeps, keeps }
+
+// awaitCredit waits until k may run, and charges it. If it returns false, k is to be shed.
+//
+// A call for a group without a leader is free, since it is no work until there is one. Only
+// memory bounds those, unless their client resends. Nor does a write wait that an election has caught.
+// A proxy has a window in place of all this.
+func (p *Pipeline) awaitCredit(k *Call) bool {
+	if p.env.Proxy {
+		p.awaitWindow(k)
+		return true
+	}
+	r, in := k.Request(), &p.intake
+	in.noteID(p.Now, r)
+	in.behindSince = cmp.Or(in.behindSince, p.readAt)
+	free, next := p.judge(r)
+	if !free && next == wait {
+		free, next = p.waitForCredit(r)
+	}
+	if !free && next == take {
+		k.work = int32(len(k.Reqs) * r.Cost())
+		in.outstanding += int(k.work)
+	}
+	r.Credited = in.clientKeeps && r.FailFast
+	return free || next == take
+}
+
+// judge returns the intake's decision on r, and whether r may go without credit.
+func (p *Pipeline) judge(r *request.Request) (free bool, next decision) {
+	in := &p.intake
+	free = p.env.latest.Load().Groups[r.Group].Leader == 0 && !in.resending(p.Now)
+	if free {
+		p.takeLeaderless(r)
+	} else {
+		next = in.decide(p.Now, r, 0)
+	}
+	if next != take && p.loads != nil {
+		next = p.decideBesideWaiting(r)
+	}
+	return free || p.takeUnread(r, next), next
+}
+
+func (p *Pipeline) waitForCredit(r *request.Request) (free bool, next decision) {
+	began := p.env.Clock()
+	p.intake.waitingSince = cmp.Or(p.intake.waitingSince, began)
+	p.driver.Await(func() bool {
+		free, next = p.judge(r)
+		return free || next != wait
+	})
+	p.env.Gate.paused.Add(int64(p.Now - began))
+	return free, next
+}
+
+// decideBesideWaiting judges r for a tagged connection, whose groups that wait must hold up no other.
+// One that has a leader may only be behind, so it gets no more than the node's total.
+func (p *Pipeline) decideBesideWaiting(r *request.Request) decision {
+	if p.told.Groups[r.Group].Leader == 0 && p.ClusterMap().Groups[r.Group].Leader != 0 {
+		p.stalled = stalledSum{} // the reader can be ahead of the news of an election
+	}
+	in, stalled := &p.intake, p.stalledWork()
+	if !p.loads[r.Group].waits {
+		return in.decide(p.Now, r, stalled)
+	}
+	if in.overTotal(in.outstanding) && mayShed(r) {
+		return shed
+	}
+	return take
+}
+
+// shed answers k without running it.
+func (p *Pipeline) shed(k *Call) {
+	switch r := k.Request(); {
+	case r.FailFast:
+		r.Outcome, r.RetryAfter = outcome.Refusal(outcome.Overloaded), retryShed
+	case r.Kind == request.Read:
+		k.form = overloadedReadForm
+	default:
+		k.form = overloadedForm
+	}
+	p.env.Gate.shed.Add(1)
+	k.Slot, k.Values, k.Reserve = NoSlot, 0, 0
+	p.answer(k)
+}
+
+func overloadedReadForm(dst []byte, _ *Call) []byte {
+	return wording.AppendFailure(dst, errOverloadedRead)
+}
+
+func overloadedForm(dst []byte, k *Call) []byte {
+	return wording.AppendFailure(dst, k.worded(errOverloaded))
+}
+
+// releaseCredit takes k, which has its answer, off what is outstanding.
+func (p *Pipeline) releaseCredit(k *Call) {
+	r := k.Request()
+	p.intake.finish(p.Now, p.Now-k.began, r, int(k.work))
+	if k.tag != 0 {
+		p.loads[r.Group].work -= k.work
+	}
+	k.work = 0
+}
+
+// pushGrant tells a client that keeps its own credit of a change.
+func (p *Pipeline) pushGrant() {
+	in := &p.intake
+	if !in.clientKeeps || !p.tagged {
+		return
+	}
+	now := told{in.gate.grant(), (time.Duration(in.gate.queue.Load()) + in.link.wait).Round(queueStep)}
+	if now != in.told {
+		in.told = now
+		each := now.grant.PerGroup(p.env.Groups, len(p.told.Nodes)).Allowance
+		push := appendPush(p.buffer(), "credit", int64(each), now.grant.Span.Milliseconds(), int64(now.grant.Allowance), now.queue.Milliseconds())
+		p.Account.add(p.Out.extend(push))
+	}
+}
+
+// told is the content of that push.
+type told struct {
+	grant flow.Grant
+	queue time.Duration
+}
+
+// queueStep is the unit of a reported queue, so that it seldom changes.
+const queueStep = 10 * time.Millisecond
+
+// watchLink comes before a write.
+func (p *Pipeline) watchLink() {
+	if in := &p.intake; in.clientKeeps && in.link.due(p.Now) {
+		in.link.look(p.Now, p.Out.sent, int64(p.driver.Queued()))
+	}
+}
+
+// pushBusy tells a client that keeps its own credit when one of the node's shards becomes busy, or ceases to be.
+func (p *Pipeline) pushBusy() {
+	if !p.intake.clientKeeps || !p.tagged || p.env.Busy == nil || p.env.Busy() == p.toldBusy {
+		return
+	}
+	p.toldBusy = !p.toldBusy
+	var flag int64
+	if p.toldBusy {
+		flag = 1
+	}
+	p.Account.add(p.Out.extend(appendPush(p.buffer(), "busy", flag)))
+}

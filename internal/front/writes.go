@@ -1,0 +1,101 @@
+package front
+
+import (
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/front/wording"
+	"github.com/tallyhoe/verdict/internal/model/command"
+	"github.com/tallyhoe/verdict/internal/model/lease"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
+	"github.com/tallyhoe/verdict/internal/model/request"
+	"github.com/tallyhoe/verdict/internal/model/syntax"
+)
+
+// An Attempt is how a write is to be tried. The zero value is for a plain write without ONCE.
+type Attempt struct {
+	ID       outcome.ID
+	Once     bool // the ID is from ONCE, so the write is plain
+	FailFast bool
+	Term     uint64
+	Since    uint64
+}
+
+// StartWrite starts a call whose buffer holds a Write for its slot.
+func (p *Pipeline) StartWrite(k *Call, a Attempt) {
+	r := k.Request()
+	r.Kind, r.Group, r.Write = request.Write, p.GroupOf(k.Slot), k.Buf
+	r.ID, r.FailFast, r.Term, r.Since = a.ID, a.FailFast, a.Term, a.Since
+	switch {
+	case a.Once:
+		r.Lease, k.form, k.once = p.newLease(), onceForm, true
+	case !a.ID.IsZero():
+		p.namesWrites = true
+	case r.Write.Kind() == command.Watch: // which changes no key
+	case p.repeatsAbandoned(r.Write):
+		k.Recycle()
+		p.ReplyFailure(errResent)
+		return
+	default:
+		r.Lease = p.newLease()
+	}
+	p.Start(k)
+}
+
+// RefuseEveryCopy answers a write with ONCE that this server cannot run, though another may have: it lacks the script, say. The library
+// would take the error for final, and go on under a new ID. So the ID is cancelled, and a copy that has committed gives its reply.
+func (p *Pipeline) RefuseEveryCopy(slot int, id outcome.ID, why syntax.Failure) {
+	k := p.NewCall(0, func(dst []byte, k *Call) []byte {
+		if r := k.Request(); r.Rejected == nil && r.Outcome.Reason == outcome.Cancelled {
+			return wording.AppendFailure(dst, why)
+		}
+		return onceForm(dst, k)
+	})
+	k.Slot, k.Buf, k.once = slot, append(k.Buf, command.NewVoid(outcome.Cancelled)...), true
+	k.Request().ResponseRoom = QuestionRoom
+	p.StartWrite(k, Attempt{ID: id})
+}
+
+func (p *Pipeline) newLease() lease.Lease {
+	p.leased = true
+	return p.driver.Lease()
+}
+
+// WrotePlainly reports whether the connection has begun a write that holds a lease.
+func (p *Pipeline) WrotePlainly() bool { return p.leased }
+
+// NeedsWatching reports whether a hang-up would matter. A client that names its writes can cancel them.
+func (p *Pipeline) NeedsWatching() bool { return p.leased || !p.tagged && !p.namesWrites }
+
+// repeatsAbandoned notes a write without an ID, and reports whether it is to be refused.
+func (p *Pipeline) repeatsAbandoned(w command.Write) bool {
+	if p.tagged {
+		return false
+	}
+	hash, came := uint64(w.Hash()), p.Now
+	if !p.repeats.Prepare(hash, p.Now, 0) {
+		p.driver.Poll(func() bool { return p.repeats.Prepare(hash, p.Now, p.Now-came) })
+	}
+	return p.repeats.Note(hash, p.Now, func(bytes int) bool { return p.Account.Fits(bytes, ForSpeed) })
+}
+
+// leftDuringWait reports whether the client has hung up while the reader waited. It is asked just before a plain write begins.
+func (p *Pipeline) leftDuringWait() bool {
+	if p.MayHaveLeft {
+		p.left = !p.driver.AwaitSign()
+		p.MayHaveLeft = false
+	}
+	return p.left || p.blockedUntil != 0 && p.driver.InputIsOver() // it may have its turn only because that has ended a block
+}
+
+// MayBeResent reports whether the connection's last pipeline was so slow that its library may have given up.
+func (p *Pipeline) MayBeResent() bool { return p.repeats.Slow() }
+
+// End is for a connection that has sent its last reply. abandoned is whether its client has left some of them behind.
+func (p *Pipeline) End(now time.Duration, abandoned bool) {
+	if abandoned {
+		p.repeats.Abandon(now)
+	}
+	p.repeats.Forget()
+	p.repeats = Repeats{} // which takes no memory
+	p.Post(0)
+}
