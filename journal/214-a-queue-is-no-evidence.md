@@ -60,7 +60,8 @@ The ledger of arrivals, the flood, the lull, the readers' turns and the proxy's 
 - Its span was a fixed 100 ms, in which a credit cannot grow behind slow disks. The span now adds the connection's fastest round. Scripts have a window of their own, or credit that quick writes had earned would let in seconds of them.
 - It left `REQ` unpaced. Now only `FAILFAST`, cancellations, and writes whose verdicts an election has made due pass the window.
 - It waited 400 ms whenever a live connection had begun with the same write. Now a possible copy waits only until the other client has been seen. No greeting is needed either.
-- Beyond 32 MiB, a client that leaves its replies unread counts as there, since its close would be a reset. Only its half-close stays hidden, and that is no evidence. So go-redis may write 100 MB before it reads, also under the race detector.
+- A client whose machine is full of replies counts as there, since its close would be a reset. The look finds its half-close, unless that is over 32 MiB away. So go-redis may write 100 MB before it reads.
+  We first allowed that only once the lookahead was full. Under the race detector a reader could then chase its sender for 400 ms, and a pipeline of 30 MB was refused in some runs, and in both of the first two.
 
 Sending replies so that libraries do not time out cannot help: go-redis timed out at 5 s while they flowed. Probing with a withheld byte fails before the first reply (argued).
 
@@ -68,6 +69,7 @@ Sending replies so that libraries do not time out cannot help: go-redis timed ou
 
 - Loads that were refused now take their whole time: 10 s in place of 2 for the slow scripts. The others took about as long, in few and noisy runs.
 - A connection with a backlog may hold 32 MiB more, while memory is plentiful.
+- Short cuts are missed as before. With a hang-up in a cut of 0.7 s, 12 of 320 sales were undone at a node, and 6 of 320 at 1b9dac7c. Single runs of 40 had up to 8 and 3.
 - Repeats is still a guess. It refuses a new pipeline that equals an abandoned one, for up to 10 s. It misses one whose sender paused at its very start until all was answered, and any that goes to another process.
 
 ## True reasons

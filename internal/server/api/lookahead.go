@@ -35,12 +35,9 @@ func (c *conn) mustLook(flowing bool) bool {
 	if !watched && !c.server.cfg.Proxy || c.inputFailed || c.role == auth.Guest {
 		return false
 	}
-	a := &c.Account
-	growth := c.lookahead.Growth(stepAhead)
-	blind := c.lookahead.Size()+growth > mostAhead || c.server.Budget.All.Load()+int64(growth) > a.Bytes(front.ForSpeed)
-	c.arrivals.SetBlind(blind)
 	wanted := flowing || watched && c.arrivals.Hidden() || c.IsDelayed() && c.arrivals.Pending()
-	return wanted && !blind && a.Fits(growth, front.ForSpeed)
+	growth := c.lookahead.Growth(stepAhead)
+	return wanted && c.lookahead.Size()+growth <= mostAhead && c.Account.Fits(growth, front.ForSpeed)
 }
 
 // readAhead takes up to most bytes, for which there must be room, and reports whether there were any. It releases

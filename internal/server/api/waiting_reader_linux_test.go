@@ -100,6 +100,33 @@ func TestAReaderThatWaitsFindsAHangUpBehindAFullWindow(t *testing.T) {
 	}
 }
 
+// The replies to its reads fill the client's machine, so a close would be a reset. But a half-close is none.
+func TestUnreadRepliesHideNoHalfCloseFromAReaderThatLooksAhead(t *testing.T) {
+	t.Parallel()
+	keepsLease := func(halfCloses bool) bool {
+		r := start(t)
+		c := r.dial()
+		defer c.Close()
+		c.expect("SET b "+strings.Repeat("v", 1<<20), "OK")
+		r.stall("a", true)
+		defer r.stall("a", false)
+		c.send(append(times(10, "GET b"), "INCR a", "SCAN 0")...)
+		eventually(t, "the write is begun", func() bool { return r.waitingLease().Held() })
+		l := r.waitingLease()
+		c.send(times(2000, "SET a "+strings.Repeat("v", 1000))...)
+		if halfCloses {
+			must(t, c.Conn.(*net.TCPConn).CloseWrite())
+		}
+		time.Sleep(2 * lease.Bound)
+		now := arrival.Now()
+		return l.Deadline(now, lease.Contact{Confirmed: now, Lapsed: lease.Past}) > now
+	}
+	if keepsLease(true) {
+		t.Error("the lease of a client that has left is still renewed")
+	}
+	eventually(t, "a client that stays keeps its lease", func() bool { return keepsLease(false) }) // a stall of this process rightly ends one
+}
+
 // A dateKeeper is a Backend that notes the date of each plain write, and holds it until the reader has begun to read ahead.
 type dateKeeper struct {
 	*adversary
