@@ -1,43 +1,66 @@
 package e2e
 
 import (
+	"bufio"
+	"context"
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net"
 	"path/filepath"
 	"reflect"
 	"strconv"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/lab/check"
 	"github.com/tallyhoe/verdict/internal/lab/family"
+	"github.com/tallyhoe/verdict/internal/lab/history"
 	"github.com/tallyhoe/verdict/internal/lab/local"
 )
 
-// receiveTree is receive, but it keeps every type of RESP apart.
-func (c *conn) receiveTree() family.Reply {
+// receiveTree is receive, but it keeps every type of RESP apart. A null is "_", with the type that RESP2 gave it as its text.
+func (c *conn) receiveTree() (family.Reply, error) {
 	c.SetReadDeadline(time.Now().Add(testTimeout))
 	line, err := c.in.ReadString('\n')
-	must(c.t, err)
+	if err != nil {
+		return family.Reply{}, err
+	}
 	r := family.Reply{Kind: line[:1], Text: strings.TrimSuffix(line[1:], "\r\n")}
 	n, _ := strconv.Atoi(r.Text)
 	switch {
+	case !strings.Contains("$*%~", r.Kind):
 	case n < 0:
+		r = family.Reply{Kind: "_", Text: r.Kind}
 	case r.Kind == "$":
 		body := make([]byte, n+2)
-		_, err := io.ReadFull(c.in, body)
-		must(c.t, err)
+		_, err = io.ReadFull(c.in, body)
 		r.Text = string(body[:n])
 	case r.Kind == "%":
 		n *= 2
 		fallthrough
-	case r.Kind == "*", r.Kind == "~":
-		for r.Text = ""; n > 0; n-- {
-			r.Elements = append(r.Elements, c.receiveTree())
+	default:
+		for r.Text = ""; n > 0 && err == nil; n-- {
+			var element family.Reply
+			element, err = c.receiveTree()
+			r.Elements = append(r.Elements, element)
 		}
 	}
-	return r
+	if err != nil {
+		return family.Reply{}, err
+	}
+	return r, nil
+}
+
+func (c *conn) sendWords(words []string) {
+	args := make([]any, len(words))
+	for i, word := range words {
+		args[i] = word
+	}
+	c.send(args...)
 }
 
 // A bundle is one command alone, or several in a transaction or a script.
@@ -62,11 +85,7 @@ func looseReplies(c *conn, bundles []bundle) (replies []family.Reply) {
 	go func() {
 		for _, b := range bundles {
 			for _, line := range b.lines() {
-				args := make([]any, len(line))
-				for i, word := range line {
-					args[i] = word
-				}
-				c.send(args...)
+				c.sendWords(line)
 			}
 		}
 		sent <- c.flush()
@@ -74,7 +93,9 @@ func looseReplies(c *conn, bundles []bundle) (replies []family.Reply) {
 	for _, b := range bundles {
 		var r family.Reply
 		for range b.lines() {
-			r = c.receiveTree()
+			var err error
+			r, err = c.receiveTree()
+			must(c.t, err)
 		}
 		if b.form == "" {
 			r.Loosen(b.commands[0])
@@ -156,6 +177,13 @@ func (tw *valkeyTwin) play(addr string, pipelines int) {
 		}
 	}
 	tw.compare(c, dumps)
+	var reads []bundle // a pipeline without writes, which a proxy joins
+	for len(reads) < 200 {
+		if args := tw.shows[0].Command(); family.Lookup(args[0]).Reads || args[0] == "GET" {
+			reads = append(reads, bundle{commands: [][]string{args}})
+		}
+	}
+	tw.compare(c, reads)
 	same(tw.t, c.served("DBSIZE", "ALL"), tw.valkey.do("DBSIZE"))
 }
 
@@ -171,13 +199,13 @@ func TestCollectionsReplyAsValkeyDoes(t *testing.T) {
 	t.Parallel()
 	untimed(t)
 	tw, o := newValkeyTwin(t), operate(t, local.Config{Groups: 2})
-	tw.play(o.Addrs()[0], 40)
-	tw.play(startSidecar(t, o.Cluster).addr, 40)
+	tw.play(o.Addrs()[0], 20)
+	tw.play(startSidecar(t, o.Cluster).addr, 20)
 
 	leader, others := roles(t, o.Cluster, "{0}")
 	leader.Kill()
 	tw.awaitService(others[0].Addr)
-	tw.play(others[0].Addr, 15)
+	tw.play(others[0].Addr, 6)
 
 	local.Kill(others...)
 	for _, n := range o.Nodes() {
@@ -185,7 +213,7 @@ func TestCollectionsReplyAsValkeyDoes(t *testing.T) {
 	}
 	must(t, o.WaitReady(bounded(t)))
 	tw.awaitService(leader.Addr)
-	tw.play(leader.Addr, 15)
+	tw.play(leader.Addr, 6)
 
 	path := filepath.Join(t.TempDir(), "collections.backup")
 	o.run("backup", path)
@@ -193,5 +221,115 @@ func TestCollectionsReplyAsValkeyDoes(t *testing.T) {
 	restored := operate(t, local.Config{Nodes: 1, Replicas: 1, Groups: 3, Backup: path, Regroup: true}).Addrs()[0]
 	tw.play(restored, 0)
 	tw.awaitService(restored)
-	tw.play(restored, 15)
+	tw.play(restored, 6)
+}
+
+// A collector sends commands on collections to one node after another, each until it has an answer, and records every attempt.
+type collector struct {
+	family.Generator
+	addrs   []string
+	conn    *conn
+	ops     []history.Op
+	answers *atomic.Int64
+}
+
+// exchange returns the zero Reply if the connection fails.
+func (c *collector) exchange(words []string) family.Reply {
+	if c.conn == nil {
+		socket, err := net.DialTimeout("tcp", pick(c.Rand, c.addrs), testTimeout)
+		if err != nil {
+			return family.Reply{}
+		}
+		c.conn = &conn{Conn: socket, in: bufio.NewReader(socket), out: bufio.NewWriter(socket)}
+	}
+	c.conn.sendWords(words)
+	c.conn.flush() // a failure shows in the read
+	r, err := c.conn.receiveTree()
+	if err != nil || c.IntN(20) == 0 {
+		c.conn.Close()
+		c.conn = nil
+	}
+	return r
+}
+
+func (c *collector) act(ctx context.Context) {
+	commands := [][]string{c.Command()}
+	for c.IntN(4) == 0 {
+		commands = append(commands, c.Command())
+	}
+	words, read := commands[0], len(commands) == 1 && family.Lookup(commands[0][0]).Reads
+	if len(commands) > 1 {
+		words = family.ScriptArgs(words[1], commands)
+	}
+	op := history.Op{Args: history.Collections(read, commands...)}
+	if !read {
+		id := newID()
+		op.Form, op.ID, words = history.Resendable, history.ID(id), append([]string{"REQ", id.String()}, words...)
+	}
+	for op.Answer == history.NoAnswer && ctx.Err() == nil {
+		op.Call = history.Now()
+		r := c.exchange(words)
+		op.Return = history.Now()
+		switch e := r.Elements; {
+		case read && r.Kind != "" && (r.Kind != "-" || strings.HasPrefix(r.Text, "WRONGTYPE")):
+			op.Answer, op.Result = history.Served, resultOnCollections(r)
+		case !read && len(e) == 6 && !strings.HasPrefix(e[5].Text, "COMMITTED"):
+			number := func(i int) uint64 { n, _ := strconv.ParseUint(e[i].Text, 10, 64); return n }
+			op.Answer, op.Result = history.Committed, resultOnCollections(e[5])
+			op.Position = history.Position{Group: uint32(number(1)), Term: number(2), Index: number(3), Offset: uint32(number(4))}
+		}
+		c.ops = append(c.ops, op)
+	}
+	c.answers.Add(1)
+}
+
+// resultOnCollections spells RESP2's null as the model does.
+func resultOnCollections(r family.Reply) []history.Item {
+	return []history.Item{{Type: history.BulkType, Text: strings.ReplaceAll(r.String(), `{"k":"_","t":"$"}`, `{"k":"_"}`)}}
+}
+
+func TestCollectionsFollowTheirModelWhileLeadersDie(t *testing.T) {
+	heavy(t)
+	t.Parallel()
+	c, seed := startCluster(t, local.Config{Groups: 1}), rand.Uint64()
+	var answers atomic.Int64
+	var stop atomic.Bool
+	var working sync.WaitGroup
+	collectors := make([]collector, 6)
+	for i := range collectors {
+		g := family.Generator{Rand: rand.New(rand.NewPCG(seed, uint64(i))), Lifetimes: []int64{20, 500}}
+		for key := range len(family.All) {
+			g.Keys = append(g.Keys, fmt.Sprint("{c}", key))
+		}
+		collectors[i] = collector{Generator: g, addrs: c.Addrs(), answers: &answers}
+		working.Go(func() {
+			for ctx := bounded(t); !stop.Load() && ctx.Err() == nil; {
+				collectors[i].act(ctx)
+			}
+		})
+	}
+	progress := func() {
+		enough := answers.Load() + 300
+		eventually(t, "commands are answered", func() bool { return answers.Load() > enough })
+	}
+	for range 3 {
+		progress()
+		leader, _ := roles(t, c, "{c}")
+		leader.Kill()
+		progress()
+		must(t, leader.Start())
+		must(t, c.WaitReady(bounded(t)))
+	}
+	stop.Store(true)
+	working.Wait()
+
+	h := new(history.History)
+	for _, c := range collectors {
+		h.Ops = append(h.Ops, c.ops...)
+	}
+	for _, r := range check.Run(h, check.Options{}).Results {
+		if r.Violations+r.Undecided > 0 || r.Check == check.Collections && r.Cases < 1800 {
+			t.Errorf("seed %d, %v: %d cases, %d violations, %d undecided: %.3000q", seed, r.Check, r.Cases, r.Violations, r.Undecided, r.Evidence)
+		}
+	}
 }

@@ -116,9 +116,11 @@ func (t *Tx) items(q command.Query) command.Items {
 		next = t.version() + 1
 	}
 	t.fetched = reuse(t.fetched)
+	i := 0
 	for key := range q.Keys() {
 		t.charge(keyWork)
-		t.fetched = t.fetched.With(t.get(key).Item(t.asOf, next, q.Kind() == command.Values))
+		t.fetched = t.fetched.With(t.get(key).Item(t.asOf, next, q.WantsValue(i)))
+		i++
 		if len(t.fetched) > command.MaxResponse {
 			break
 		}

@@ -144,6 +144,9 @@ func (c *checker) call(call command.Call, reads bool) {
 	if again, _ := cmd.appendCall(nil, args); !bytes.Equal(again, call) {
 		c.note(ErrEncoding)
 	}
+	if cmd == Joined {
+		c.joined(args[2:])
+	}
 	_, err := c.keys.slotOfCall(call)
 	c.note(err)
 }

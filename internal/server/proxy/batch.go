@@ -66,6 +66,8 @@ func (b *batch) sendAll(now time.Duration) {
 		sequence := request.Sequence(b.payload())
 		sequence.FailFast, sequence.Term = b.reqs[0].FailFast, b.reqs[0].Term
 		b.send(now, sequence, (*batch).endSequence)
+	case slices.ContainsFunc(b.reqs, isEvaluated):
+		b.send(now, joinEvaluated(b.reqs), (*batch).endEvaluated)
 	default:
 		b.send(now, joinReads(b.reqs), (*batch).endReads)
 	}

@@ -148,8 +148,7 @@ func together(queue []*request.Request, most int) int {
 	for _, r := range queue[:min(most, len(queue))] {
 		writes, queries = writes+len(r.Write), queries+len(r.Query)
 		canBePart := r.Kind == request.Read || r.Kind == request.Write && r.Since == 0 && r.Write.CanBePart()
-		canBePart = canBePart && r.FailFast == queue[0].FailFast && r.Term == queue[0].Term      // they share one attempt
-		canBePart = canBePart && (r.Kind != request.Read || r.Query.Kind() != command.Evaluated) // see joinReads
+		canBePart = canBePart && r.FailFast == queue[0].FailFast && r.Term == queue[0].Term // they share one attempt
 		if !canBePart || writes > maxWriteBytes || queries > maxQueryBytes {
 			break
 		}

@@ -8,6 +8,8 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/model/request"
+	"github.com/tallyhoe/verdict/internal/model/syntax"
+	"github.com/tallyhoe/verdict/internal/model/value"
 	"github.com/tallyhoe/verdict/internal/network/engine"
 )
 
@@ -66,6 +68,35 @@ func (b *batch) endReads(report engine.Report, items []byte) {
 		b.finishRead(r, served, first, second)
 	}
 	b.line.done(len(b.reqs))
+}
+
+func isEvaluated(r *request.Request) bool { return r.Query.Kind() == command.Evaluated }
+
+// joinEvaluated is [joinReads] for reads of which some are in the general form.
+func joinEvaluated(reads []*request.Request) *request.Request {
+	queries := make([]command.Query, len(reads))
+	for i, r := range reads {
+		queries[i] = r.Query
+	}
+	return &request.Request{Kind: request.Read, Query: syntax.Join(queries)}
+}
+
+// endEvaluated shares out the answer to that, which may cover only the first reads. If there
+// is none, as below the level of [syntax.Joined], the first read goes alone and gets its own answer.
+func (b *batch) endEvaluated(report engine.Report, items []byte) {
+	var reply value.Value
+	if report.Status == outcome.Committed && len(items) > 0 {
+		reply = syntax.Joined.Reply(items)
+	}
+	n := 0
+	for e := range reply.Elements() {
+		if reply.Kind != value.Array || n == len(b.reqs) {
+			break
+		}
+		b.finishRead(b.reqs[n], true, e.Body)
+		n++
+	}
+	b.line.done(n)
 }
 
 // A splitRead owns a read for each slot of one that names several.

@@ -22,6 +22,14 @@ func TestNoBatchBeginsWithoutTimeForARoundAndItsCancellation(t *testing.T) {
 	}
 }
 
+func TestReadsInTheGeneralFormShareABatch(t *testing.T) {
+	q, _ := syntax.Named([]byte("hlen")).Query(nil, [][]byte{nil, []byte("h")})
+	reads := slices.Repeat([]*request.Request{{Kind: request.Read, Query: q}}, 100)
+	if n := together(reads, maxParts); n != len(reads) {
+		t.Errorf("the batch has %d of %d", n, len(reads))
+	}
+}
+
 // An entry has room for fewer scripts than a batch, so each full sequence ends early.
 func TestAPipelineOfShortScriptsTakesFewRounds(t *testing.T) {
 	const scripts = 3000

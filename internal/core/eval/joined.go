@@ -1,0 +1,34 @@
+package eval
+
+import (
+	"github.com/tallyhoe/verdict/internal/model/command"
+	"github.com/tallyhoe/verdict/internal/model/syntax"
+	"github.com/tallyhoe/verdict/internal/model/value"
+)
+
+func init() {
+	row := &functions[syntax.Joined.Number]
+	row.name, row.run = []byte(syntax.Joined.Name), joined
+}
+
+// joined is [syntax.Joined]. It leaves out the queries after about a megabyte of answers, or as much work.
+func joined(t *Tx, args [][]byte) value.Value {
+	var body, encoded []byte
+	var items command.Items
+	for _, word := range args[2:] {
+		if len(body) > command.MaxItems || t.work > WorkOfBytes(command.MaxItems) {
+			break
+		}
+		if q := command.Query(word); q.Kind() == command.Evaluated {
+			encoded = t.call(q.Call()).Append(encoded[:0])
+			items = items[:0].With(command.Item{Version: 1, Value: encoded})
+		} else {
+			items = append(items[:0], t.items(q)...)
+			if len(items) > command.MaxResponse { // and so only a part of its answer
+				break
+			}
+		}
+		body = value.BytesOf(items).Append(body)
+	}
+	return value.WithBody(value.Array, body)
+}
