@@ -3,6 +3,7 @@ package e2e
 import (
 	"bufio"
 	"context"
+	"flag"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -21,6 +22,8 @@ import (
 	"github.com/tallyhoe/verdict/internal/lab/history"
 	"github.com/tallyhoe/verdict/internal/lab/local"
 )
+
+var valkeyPipelines = flag.Int("valkey-pipelines", 20, "how many pipelines on collections a node gets, and then a proxy")
 
 // receiveTree is receive, but it keeps every type of RESP apart. A null is "_", with the type that RESP2 gave it as its text.
 func (c *conn) receiveTree() (family.Reply, error) {
@@ -74,7 +77,7 @@ func (b bundle) lines() [][]string {
 	case "MULTI":
 		return append(append([][]string{{"MULTI"}}, b.commands...), []string{"EXEC"})
 	case "EVAL":
-		return [][]string{family.ScriptArgs(b.commands[0][1], b.commands)}
+		return [][]string{family.ScriptArgs(family.KeyOf(b.commands[0]), b.commands)}
 	}
 	return b.commands
 }
@@ -125,11 +128,7 @@ func newValkeyTwin(t *testing.T) *valkeyTwin {
 	tw := &valkeyTwin{t: t, seed: rand.Uint64(), valkey: dial(t, startLikeRedis(t, "valkey-server"))}
 	dice := rand.New(rand.NewPCG(tw.seed, 0))
 	for show := range 4 {
-		g := family.Generator{Rand: dice, Odd: true, Lifetimes: []int64{3600_000}}
-		for key := range 2 * len(family.All) {
-			g.Keys = append(g.Keys, fmt.Sprintf("{%d}%d", show, key))
-		}
-		tw.shows = append(tw.shows, g)
+		tw.shows = append(tw.shows, family.Generator{Rand: dice, Keys: family.KeysWith(fmt.Sprint(show)), Odd: true, Lifetimes: []int64{3600_000}})
 	}
 	return tw
 }
@@ -155,6 +154,7 @@ func (tw *valkeyTwin) compare(c *conn, bundles []bundle) {
 func (tw *valkeyTwin) play(addr string, pipelines int) {
 	tw.t.Helper()
 	c, dice := dial(tw.t, addr), tw.shows[0].Rand
+	tw.valkey.do("HELLO", 2)
 	for i := range pipelines {
 		tw.valkey.do("HELLO", 2+i%2)
 		c.do("HELLO", 2+i%2)
@@ -199,8 +199,8 @@ func TestCollectionsReplyAsValkeyDoes(t *testing.T) {
 	t.Parallel()
 	untimed(t)
 	tw, o := newValkeyTwin(t), operate(t, local.Config{Groups: 2})
-	tw.play(o.Addrs()[0], 20)
-	tw.play(startSidecar(t, o.Cluster).addr, 20)
+	tw.play(o.Addrs()[0], *valkeyPipelines)
+	tw.play(startSidecar(t, o.Cluster).addr, *valkeyPipelines)
 
 	leader, others := roles(t, o.Cluster, "{0}")
 	leader.Kill()
@@ -259,7 +259,7 @@ func (c *collector) act(ctx context.Context) {
 	}
 	words, read := commands[0], len(commands) == 1 && family.Lookup(commands[0][0]).Reads
 	if len(commands) > 1 {
-		words = family.ScriptArgs(words[1], commands)
+		words = family.ScriptArgs(family.KeyOf(words), commands)
 	}
 	op := history.Op{Args: history.Collections(read, commands...)}
 	if !read {
@@ -283,9 +283,9 @@ func (c *collector) act(ctx context.Context) {
 	c.answers.Add(1)
 }
 
-// resultOnCollections spells RESP2's null as the model does.
+// resultOnCollections spells RESP2's nulls as the model does.
 func resultOnCollections(r family.Reply) []history.Item {
-	return []history.Item{{Type: history.BulkType, Text: strings.ReplaceAll(r.String(), `{"k":"_","t":"$"}`, `{"k":"_"}`)}}
+	return []history.Item{{Type: history.BulkType, Text: strings.NewReplacer(`"_","t":"$"`, `"_"`, `"_","t":"*"`, `"_"`).Replace(r.String())}}
 }
 
 func TestCollectionsFollowTheirModelWhileLeadersDie(t *testing.T) {
@@ -297,10 +297,7 @@ func TestCollectionsFollowTheirModelWhileLeadersDie(t *testing.T) {
 	var working sync.WaitGroup
 	collectors := make([]collector, 6)
 	for i := range collectors {
-		g := family.Generator{Rand: rand.New(rand.NewPCG(seed, uint64(i))), Lifetimes: []int64{20, 500}}
-		for key := range len(family.All) {
-			g.Keys = append(g.Keys, fmt.Sprint("{c}", key))
-		}
+		g := family.Generator{Rand: rand.New(rand.NewPCG(seed, uint64(i))), Keys: family.KeysWith("c"), Lifetimes: []int64{20, 500}}
 		collectors[i] = collector{Generator: g, addrs: c.Addrs(), answers: &answers}
 		working.Go(func() {
 			for ctx := bounded(t); !stop.Load() && ctx.Err() == nil; {

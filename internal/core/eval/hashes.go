@@ -19,7 +19,7 @@ func init() {
 	define("hincrbyfloat", hincrByFloat)
 
 	defineOn(effect.Hash, "hget", hget)
-	defineOn(effect.Hash, "hmget", hmget)
+	defineOn(effect.Hash, "hmget", forEachName(hget))
 	defineOn(effect.Hash, "hexists", hexists)
 	defineOn(effect.Hash, "hstrlen", hstrlen)
 	defineOn(effect.Hash, "hlen", length)
@@ -120,16 +120,6 @@ func hget(c *Collection, args [][]byte) value.Value {
 		return value.BytesOf(m.Payload)
 	}
 	return value.Of(value.Nil)
-}
-
-// HMGET key field…
-func hmget(c *Collection, fields [][]byte) value.Value {
-	var body []byte
-	for ; len(fields) > 0 && c.t.mayReply(len(body)); fields = fields[1:] {
-		body = hget(c, fields).Append(body)
-	}
-	c.t.mayReply(len(body))
-	return value.WithBody(value.Array, body)
 }
 
 // HEXISTS key field

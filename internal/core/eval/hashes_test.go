@@ -46,19 +46,20 @@ func (g *group) sweep() (entries int) {
 	return entries
 }
 
-func TestHashWritesSayWhetherTheyHaveWon(t *testing.T) {
-	g := newGroup()
-	for _, c := range []struct {
-		line string
-		won  bool
-	}{
-		{"HSET h a 1", true}, {"HSET h a 1", true}, {"HSETNX h a 2", false}, {"HSETNX h b 2", true}, {"HMSET h a 1", true},
-		{"HINCRBY h a -1", true}, {"HINCRBYFLOAT h a 0", true}, {"HDEL h c", false}, {"HDEL h a c", true},
-	} {
-		if q, _ := parse(c.line); g.write(q.Write).Won() != c.won {
-			t.Errorf("%s has won: %t", c.line, !c.won)
+// expectWon runs lines of the form "write -> won" or "write -> lost".
+func (g *group) expectWon(t *testing.T, lines ...string) {
+	t.Helper()
+	for _, line := range lines {
+		words, want, _ := strings.Cut(line, " -> ")
+		if q, _ := parse(words); g.write(q.Write).Won() != (want == "won") {
+			t.Errorf("%s has not %s", words, want)
 		}
 	}
+}
+
+func TestHashWritesSayWhetherTheyHaveWon(t *testing.T) {
+	newGroup().expectWon(t, "HSET h a 1 -> won", "HSET h a 1 -> won", "HSETNX h a 2 -> lost", "HSETNX h b 2 -> won", "HMSET h a 1 -> won",
+		"HINCRBY h a -1 -> won", "HINCRBYFLOAT h a 0 -> won", "HDEL h c -> lost", "HDEL h a c -> won")
 }
 
 func TestALargeHashEndsAtOnceAndIsFreedLater(t *testing.T) {

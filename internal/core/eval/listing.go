@@ -43,6 +43,17 @@ func (t *Tx) mayReply(size int) bool {
 	return !t.stopped()
 }
 
+// forEachName returns the function of HMGET or its like, given that for one name.
+func forEachName(get func(*Collection, [][]byte) value.Value) func(*Collection, [][]byte) value.Value {
+	return func(c *Collection, names [][]byte) value.Value {
+		var body []byte
+		for ; c.t.mayReply(len(body)) && len(names) > 0; names = names[1:] {
+			body = get(c, names).Append(body)
+		}
+		return value.WithBody(value.Array, body)
+	}
+}
+
 func length(c *Collection, _ [][]byte) value.Value { return value.Int(int64(c.Len())) }
 
 // removeNamed has won if it has removed a member.
@@ -85,13 +96,12 @@ func scanOf(of effect.Type, show shower) function {
 			return failure(err)
 		}
 		var body []byte
-		next := c.Scan(cursor, func(m Member) (more bool) {
+		next := c.Scan(cursor, int(min(count, maxScanCount)), func(m Member) (roomy bool) {
 			t.charge(patternWork * len(pattern) * len(m.Name))
 			if t.mayReply(len(body)) && (pattern == nil || syntax.Match(pattern, m.Name)) {
 				body = show(body, m)
 			}
-			count = min(count, maxScanCount) - 1
-			return count > 0 && len(body) < maxScanBytes
+			return len(body) < maxScanBytes
 		})
 		return value.ArrayOf(value.BytesOf(strconv.AppendUint(nil, next, 10)), value.WithBody(value.Array, body))
 	}

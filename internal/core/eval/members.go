@@ -214,20 +214,3 @@ func (ms Members) Backward(from, to int) iter.Seq[Member] {
 		}
 	}
 }
-
-// Scan visits members from cursor on until about when visit wants no more, and returns the cursor to go on from, or 0.
-// A scan from 0 visits each member that keeps its order all along. A cursor is an order, so those that share one go together.
-func (ms Members) Scan(cursor uint64, visit func(Member) (more bool)) (next uint64) {
-	from := 0
-	if ms.c.id != 0 {
-		from = max(ms.Rank(cursor, nil), 0)
-	}
-	more, previous := true, uint64(0)
-	for m := range ms.Range(from, ms.Len()) {
-		if ms.c.id != 0 && !more && m.Order != previous {
-			return m.Order
-		}
-		more, previous = visit(m), m.Order
-	}
-	return 0
-}

@@ -1,6 +1,8 @@
 package kv
 
 import (
+	"slices"
+
 	"github.com/tallyhoe/verdict/internal/model/effect"
 	"github.com/tallyhoe/verdict/internal/sys/prefetch"
 )
@@ -56,6 +58,49 @@ func (o *Overlay) Rows(dst []Row, rank, most int) []Row {
 		}
 	}
 	return dst
+}
+
+// Hashes is how many different hashes keys can have.
+const Hashes = 1 << hashBits
+
+// A HashRange is the rows of a part whose keys have the hashes from From up to To. Unlike its order, a row's hash never changes.
+type HashRange struct {
+	Part     effect.Part
+	From, To uint64
+}
+
+// RowKeys implements [View]. It looks at all the group's keys with those hashes.
+func (s *State) RowKeys(r HashRange, changes *RowChanges) (keys [][]byte) {
+	var slots []slot
+	for next := hash(r.From); next < hash(r.To); {
+		slots, next = s.keys.index.from(slots[:0], next)
+		slots = slices.DeleteFunc(slots, func(x slot) bool { return x.hash() >= hash(r.To) })
+		for _, x := range slots {
+			prefetch.Bytes(s.keys.records.at(x.ref())[:1])
+		}
+		for _, x := range slots {
+			if rec := s.keys.records.at(x.ref()); rec.keyType() == effect.Row && effect.PartOfRow(rec.key()) == r.Part {
+				keys = append(keys, rec.key())
+			}
+		}
+	}
+	return changes.appendKeys(keys, r, s.keys.salt)
+}
+
+// RowKeys implements [View].
+func (o *Overlay) RowKeys(r HashRange, changes *RowChanges) [][]byte {
+	return o.rows.appendKeys(o.state.RowKeys(r, changes), r, o.state.keys.salt)
+}
+
+func (c *RowChanges) appendKeys(keys [][]byte, r HashRange, salt uint64) [][]byte {
+	for i := range c.log {
+		if change := &c.log[i]; change.Part == r.Part && change.kind == insertRow {
+			if h := uint64(hashOf(change.key, salt)); r.From <= h && h < r.To {
+				keys = append(keys, change.key)
+			}
+		}
+	}
+	return keys
 }
 
 func (r record) position() effect.Position { return effect.PositionOf(r.key(), r.value()) }

@@ -72,7 +72,7 @@ func numbered(format string, first int) func(int) string {
 
 // BenchmarkOneOfAMillion gives the core's time for a write, at a leader, and the memory of a key or member. Use -benchtime 200000x.
 func BenchmarkOneOfAMillion(b *testing.B) {
-	const set, hset = "set k# v#", "hset h k# v#"
+	const set, hset, zadd = "set k# v#", "hset h k# v#", "zadd z # k#"
 	const small = "hset user:# f1 value001 f2 value002 f3 value003 f4 value004 f5 value005"
 	for _, c := range []struct {
 		name, fill string
@@ -80,6 +80,7 @@ func BenchmarkOneOfAMillion(b *testing.B) {
 	}{
 		{"set-old", set, numbered(set, 0)}, {"set-new", set, numbered(set, million)}, {"del", set, numbered("del k#", 0)},
 		{"hset-old", hset, numbered(hset, 0)}, {"hset-new", hset, numbered(hset, million)}, {"hdel", hset, numbered("hdel h k#", 0)},
+		{"zadd-old", zadd, numbered("zadd z 1# k#", 0)}, {"zadd-new", zadd, numbered("zadd z # n#", 0)}, {"zpopmin", zadd, numbered("zpopmin z", 0)},
 		{"hset-small", small, numbered("hset user:# f3 value009", 0)},
 	} {
 		b.Run(c.name, func(b *testing.B) {
@@ -97,11 +98,12 @@ func BenchmarkOneOfAMillion(b *testing.B) {
 	}
 }
 
-func BenchmarkReadsOfAHash(b *testing.B) {
+func BenchmarkReadsOfMembers(b *testing.B) {
 	l := newTimedLeader(b)
 	l.run(100_000, numbered("hset h k# v#", 0))
+	l.run(100_000, numbered("zadd z # k#", 0))
 	var e eval.Evaluator
-	for _, line := range []string{"hget h k000000000007919", "hrandfield h", "hscan h 0 count 1000", "hgetall h"} {
+	for _, line := range []string{"hget h k000000000007919", "hrandfield h", "hscan h 0 count 1000", "hgetall h", "zrank z k000000000007919", "zrange z 5000 5099"} {
 		q := queued(line).Query
 		b.Run(line, func(b *testing.B) {
 			for b.Loop() {

@@ -77,7 +77,7 @@ func TestCollectionsAreForecastAndSaved(t *testing.T) {
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			g := family.Generator{Rand: rand.New(rand.NewPCG(seed, 0)), Keys: []string{"a", "{a}b", "{a}c", "{a}d"}, Odd: true, Lifetimes: []int64{5, 60}}
+			g := family.Generator{Rand: rand.New(rand.NewPCG(seed, 0)), Keys: family.KeysWith("a"), Odd: true, Lifetimes: []int64{5, 60}}
 			tw, now := newTwin(t), int64(epoch)
 			propose := func(writes int) {
 				now += g.Int64N(5)
@@ -131,7 +131,7 @@ func TestCollectionsAreForecastAndSaved(t *testing.T) {
 
 // An estimate may have rows that the state never gets, and lack those that it has.
 func TestAWrongEstimateOfACollectionHarmsNothing(t *testing.T) {
-	g := family.Generator{Rand: rand.New(rand.NewPCG(1, 0)), Keys: []string{"a", "{a}b"}, Lifetimes: []int64{3600_000}}
+	g := family.Generator{Rand: rand.New(rand.NewPCG(1, 0)), Keys: family.KeysWith("a"), Lifetimes: []int64{3600_000}}
 	s := newSolo(cluster.NewestLevel)
 	for range 400 {
 		for range 6 {

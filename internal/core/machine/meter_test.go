@@ -150,6 +150,11 @@ func TestNoCommandRepeatedToItsLimitDoesUnboundedWork(t *testing.T) {
 		"copy big k#;hset h # v;hmset h @ v;hsetnx h x# v;hdel h #", "hincrby h # 1;hincrbyfloat h x 1e4900", "hset h # v;copy h k replace",
 		"hset h # v;hgetall h", "hset h # v;hkeys h;hvals h", "hset h # v;hscan h 0 count 9999 match x", "hset h # v;hrandfield h -9999",
 		"hset h # v;hget h #;hmget h # @;hexists h #;hstrlen h #;hlen h",
+		"zadd z # #;zincrby z 1 @;zrem z #;zcard z;zscore z @;zmscore z # @;zrank z @;zrevrank z @;zcount z 0 #;zlexcount z - +",
+		"zadd z # a# # b# # c# # d#;zpopmin z;zpopmax z;zmpop 1 z min", "zadd z # a# # b#;zremrangebyrank z 9 9;zremrangebyscore z 0 1;zremrangebylex z [a [a",
+		"zadd z # #;zrange z 0 -1;zrevrange z 0 -1;zrangebyscore z 0 #;zrevrangebyscore z # 0;zrangebylex z - +;zrevrangebylex z + -",
+		"zadd z # #;zscan z 0 count 9999 match x", "zadd z # #;zrandmember z -9999", "zadd z # #;zunion 2 z z;zinter 2 z z;zdiff 2 z z;zintercard 2 z z",
+		"zadd z # #;zrangestore k z 0 -1;zunionstore k 2 z z;zinterstore k 2 z z;zdiffstore k 1 z",
 		"eval return(redis.call('pexpire',KEYS[1],99)) 1 big", "eval_ro return(redis.call('strlen',KEYS[1])) 1 big",
 	}
 	for _, c := range syntax.Commands {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tallyhoe/verdict/internal/lab/family"
 	"github.com/tallyhoe/verdict/internal/lab/history"
 )
 
@@ -241,7 +242,10 @@ func (s *slot) clusters() (all []*cluster) {
 // slotOf is the hash slot of op's first key.
 func slotOf(op *history.Op) uint16 {
 	args := op.Args
-	if len(args) > 1 && (history.HasParts(args[0]) || history.OnCollections(args[0])) {
+	if len(args) > 0 && history.OnCollections(args[0]) {
+		return keySlot(family.KeyOf(args))
+	}
+	if len(args) > 1 && history.HasParts(args[0]) {
 		args = args[1:]
 	}
 	switch {

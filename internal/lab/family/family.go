@@ -17,7 +17,7 @@ type Family struct {
 	Type string // as TYPE gives it
 
 	// Forms are commands that the model knows, and OddForms further ones, such as mistakes, that only Valkey judges. A word
-	// in lower case is "key", "other" (key), "lifetime", or else one of Words, which stands for a drawn word. A form may be repeated to make it likelier.
+	// in lower case is "key", "other", "apart", "lifetime", or else one of Words, which stands for a drawn word. A form may be repeated to make it likelier.
 	Forms, OddForms []string
 	Words           map[string]func(*rand.Rand) []string
 
@@ -35,7 +35,7 @@ type Command struct {
 }
 
 // All has every family.
-var All = []*Family{keys, hashes}
+var All = []*Family{keys, hashes, sortedSets}
 
 // Lookup returns the command with that name, in upper case. Its Run is nil if there is none.
 func Lookup(name string) Command {
@@ -55,6 +55,14 @@ type Generator struct {
 
 	// Lifetimes are those that PEXPIRE may give, in milliseconds.
 	Lifetimes []int64
+}
+
+// KeysWith returns two keys for each type, with the given tag.
+func KeysWith(tag string) (keys []string) {
+	for i := range 2 * (len(All) - 1) {
+		keys = append(keys, fmt.Sprintf("{%s}c%d", tag, i))
+	}
+	return keys
 }
 
 // Command draws one. Each key mostly gets the commands of one type, so that collections can grow.
@@ -77,6 +85,8 @@ func (g Generator) Expand(f *Family, form, key string) (args []string) {
 		switch draw := f.Words[word]; {
 		case word == "key":
 			args, key = append(args, key), oneOf(g.Rand, g.Keys...)
+		case word == "apart": // a key that only such forms name
+			args = append(args, key+"-apart")
 		case word == "other": // than the key before it
 			others := slices.DeleteFunc(slices.Clone(g.Keys), func(k string) bool { return k == args[len(args)-1] })
 			args = append(args, oneOf(g.Rand, others...))
@@ -89,6 +99,11 @@ func (g Generator) Expand(f *Family, form, key string) (args []string) {
 		}
 	}
 	return args
+}
+
+// KeyOf returns a key of a command that a Generator has drawn. Its keys must have a {tag}.
+func KeyOf(args []string) string {
+	return args[max(slices.IndexFunc(args, func(word string) bool { return strings.HasPrefix(word, "{") }), 0)]
 }
 
 // Script runs the commands that [ScriptArgs] gives it, and returns an array of their replies, with any errors.

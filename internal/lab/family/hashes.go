@@ -71,14 +71,8 @@ var hashes = &Family{
 			return exactly(bulk(fields[args[0]]))
 		}),
 
-		"HGET": reads("hash", nil, func(fields map[string]string, args []string) Want { return exactly(valueOf(fields, args[0])) }),
-		"HMGET": reads("hash", nil, func(fields map[string]string, args []string) Want {
-			values := array()
-			for _, name := range args {
-				values.Elements = append(values.Elements, valueOf(fields, name))
-			}
-			return exactly(values)
-		}),
+		"HGET":  reads("hash", nil, func(fields map[string]string, args []string) Want { return exactly(valueOf(fields, args[0])) }),
+		"HMGET": reads("hash", nil, valuesOf),
 		"HEXISTS": reads("hash", nil, func(fields map[string]string, args []string) Want {
 			_, ok := fields[args[0]]
 			return exactly(flag(ok))
@@ -113,6 +107,14 @@ func valueOf(members map[string]string, name string) Reply {
 		return bulk(text)
 	}
 	return null
+}
+
+func valuesOf(members map[string]string, names []string) Want {
+	values := array()
+	for _, name := range names {
+		values.Elements = append(values.Elements, valueOf(members, name))
+	}
+	return exactly(values)
 }
 
 // matching returns a range of the pair (name, value) for each member whose name fits the pattern.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"math/rand/v2"
 
 	"github.com/tallyhoe/verdict/internal/lab/family"
@@ -23,9 +24,7 @@ func drawCollectionShape(dice *rand.Rand) shape {
 // collect sends a few commands on the group's collections: alone, in transactions and in scripts.
 func (s *sim) collect(g cluster.GroupID) {
 	draw := family.Generator{Rand: s.rand, Lifetimes: []int64{(timeout / 4).Milliseconds(), (4 * timeout).Milliseconds(), (30 * timeout).Milliseconds()}}
-	for i := range len(family.All) {
-		draw.Keys = append(draw.Keys, key(g, "c"+string(rune('a'+i))))
-	}
+	draw.Keys = family.KeysWith(fmt.Sprintf("%d", g))
 	for range 4 {
 		commands := [][]string{draw.Command()}
 		for s.chance(0.3) {
@@ -42,7 +41,7 @@ func (s *sim) collect(g cluster.GroupID) {
 }
 
 func (s *sim) collectionJob(g cluster.GroupID, commands [][]string) *job {
-	j := &job{group: g, id: s.newID(0), key: commands[0][1], room: replyRoom, whole: true}
+	j := &job{group: g, id: s.newID(0), key: family.KeyOf(commands[0]), room: replyRoom, whole: true}
 	switch {
 	case len(commands) == 1:
 		q := encode(commands[0])

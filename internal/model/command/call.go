@@ -22,6 +22,17 @@ const (
 	ItemOverhead    = 32
 )
 
+// AroundSecond is the step of keys that follow each other but for one word after the first, as in ZUNIONSTORE. It is from level 11.
+const AroundSecond = 0
+
+// keyAt returns which word is key number i, given first, count and step.
+func keyAt(keys [3]int, i int) int {
+	if keys[2] == AroundSecond {
+		return keys[0] + i + min(i, 1)
+	}
+	return keys[0] + i*keys[2]
+}
+
 // AppendCall appends a Call to the start of a General write or of an Evaluated query.
 func AppendCall(dst []byte, number uint8, first, count, step int, words [][]byte) []byte {
 	dst = append(dst, number)
@@ -65,17 +76,16 @@ func (c Call) AppendWords(dst [][]byte) [][]byte {
 func (c Call) Keys() iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
 		keys, rest, _ := c.cut()
-		next, left, step := keys[0], keys[1], keys[2]
-		for i := 0; left > 0; i++ {
+		for i, found := 0, 0; found < keys[1]; i++ {
 			var word []byte
 			word, rest, _ = cutBytes(rest)
-			if i != next {
+			if i != keyAt(keys, found) {
 				continue
 			}
 			if !yield(word) {
 				return
 			}
-			next, left = next+step, left-1
+			found++
 		}
 	}
 }
@@ -89,8 +99,7 @@ func (c Call) valid() bool {
 	for ; ok && len(rest) > 0; words++ {
 		_, rest, ok = cutBytes(rest)
 	}
-	first, count, step := keys[0], keys[1], keys[2]
-	if !ok || count > MaxKeys || step == 0 || count > 0 && first+(count-1)*step >= words {
+	if count := keys[1]; !ok || count > MaxKeys || count > 0 && keyAt(keys, count-1) >= words {
 		return false
 	}
 	for key := range c.Keys() {
