@@ -63,7 +63,7 @@ var sortedSets = &Family{
 		"ZMSCORE":     reads("zset", nil, valuesOf),
 		"ZRANK":       reads("zset", nil, rankOf(false)),
 		"ZREVRANK":    reads("zset", nil, rankOf(true)),
-		"ZSCAN":       wholeScan("zset", 2),
+		"ZSCAN":       scanOfScores(),
 		"ZRANDMEMBER": reads("zset", random, sample),
 
 		"ZRANGE": ranging(), "ZREVRANGE": ranging("REV"), "ZRANGEBYSCORE": ranging("BYSCORE"), "ZREVRANGEBYSCORE": ranging("BYSCORE", "REV"),
@@ -169,6 +169,19 @@ func popFromFirst(m *Model, args []string) Want {
 		}
 		return exactly(array(bulk(args[2+i]), pairs))
 	}).Run(m, args[1+i:])
+}
+
+// scanOfScores is ZSCAN, in which Valkey writes the scores of a large set with more digits than elsewhere.
+func scanOfScores() Command {
+	c := wholeScan("zset", 2)
+	sort := c.Loosen
+	c.Loosen = func(r *Reply, args []string) {
+		sort(r, args)
+		for pair := range slices.Chunk(r.Elements[1].Elements, 2) {
+			pair[1].Text = decimal(float(pair[1].Text))
+		}
+	}
+	return c
 }
 
 func rankOf(backward bool) func(map[string]string, []string) Want {
