@@ -89,7 +89,7 @@ func BenchmarkOneOfAMillion(b *testing.B) {
 			}
 			l := newTimedLeader(b)
 			l.run(million, numbered(c.fill, 0))
-			b.ReportMetric(float64(l.m.KV.Use().Keys)/million, "B/each")
+			b.ReportMetric(float64(l.m.KV.Stats().Reserved)/million, "B/each")
 			l.run(b.N, c.write)
 			b.ReportMetric(float64(l.decide)/float64(b.N), "ns/decision")
 			b.ReportMetric(float64(l.apply)/float64(b.N), "ns/apply")
