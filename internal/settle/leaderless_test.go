@@ -212,3 +212,20 @@ func TestCallersWhoLeftUseCreditOnlyUntilTheirAnswers(t *testing.T) {
 		}
 	}
 }
+
+// A node that has restarted answers pings at once, but has yet to say that it knows of no leader.
+func TestResumedWritesDoNotPileUpAtNodesThatHaveAllRestarted(t *testing.T) {
+	s := newStory(t)
+	s.SetView(s.now, View{1: {Silent: true}, 2: {Silent: true}, 3: {Silent: true}})
+	for range 1000 {
+		s.submit('b', resumed)
+	}
+	s.SetView(s.now, View{})
+	if sent := s.count("REQ b"); sent != leaderlessRequests {
+		t.Errorf("%d were sent before any node had named the leader", sent)
+	}
+	s.Leader(s.now, 2, 3, 1)
+	if sent := s.count("n1 REQ b"); sent != 1000-leaderlessRequests {
+		t.Errorf("%d were sent after that", sent)
+	}
+}
