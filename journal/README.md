@@ -217,3 +217,4 @@ Models wrote and checked all of it. An entry describes the code of its time, and
 - [250. Orders that wait for nobody](250-orders-that-wait-for-nobody.md)
 - [251. After a cut, the lanes return together](251-lanes-return-together.md)
 - [220. One window and one queue for each node](220-one-window-for-each-node.md)
+- [252. Why a long script is slow](252-why-a-long-script-is-slow.md)
