@@ -223,7 +223,8 @@ func TestAfterARollingUpgradeTheEarlierReleaseSaysWhyItRefusesANewLog(t *testing
 	c := dial(t, n.Addr)
 	c.served("SET", "seat", "ann")
 	same(t, c.served("SET", "seat", "bob", "NX", "GET"), any("ann"))
-	for i := range 3 { // so that the log says that it has committed
+	same(t, c.served("HSET", "hall", "a1", "ann"), any(int64(1))) // which the earlier release cannot replay
+	for i := range 3 {                                            // so that the log says that it has committed
 		c.served("SET", "count", i)
 	}
 	must(t, n.Stop(bounded(t)))

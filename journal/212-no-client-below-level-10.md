@@ -44,6 +44,8 @@ The early node's folder kept every byte and date. The lost ones served nothing, 
 
 **A wrong guess.** Three of five were expected to start unaided, by their sync marks. But marks count only beside a node that has stayed up, so this is the usual wait after a power cut.
 
+From 1b9dac7c, TestARollingUpgradeUnderFaults passed on 398,311 operations, with a rollback and every fault before and after `finalize`.
+
 ## What did not end
 
 [disks-2](bugs/disks-2-replies-filled-the-disk.md) was expected to end too. That assumed that old folders are refused. A volume that d0d74786 has filled is still full.
@@ -56,6 +58,7 @@ The early node's folder kept every byte and date. The lost ones served nothing, 
 | `commitNoFurther`, for the two tests of holds that ran out before a leader | It lowered an acknowledgement's index and left its fingerprint, which level 10 takes for another history. It now clears that. |
 | TestBeforeFinalizeADeposedLeaderDoesNotSayNoRoomOfACommittedID | An ordinary test. |
 | Three planted bugs of `rejoin` | Their patches name the lines that remain. "A start without a proof gets no fence of its own" is then the same patch as "raises no fence", and is merged with it. "A restart forgets the fence" was caught only at level 9, so TestAVoterThatHasLostItsMarkStillCatchesAFolderThatHasRunElsewhere has a new case for it. |
+| TestARefusalForLackOfRoomHoldsForEveryAttempt | At level 10 a refusal first has a row, so the story missed the planted bug "thresholds left out of snapshots". It is now also told with the date closed. All other planted bugs were caught. |
 | TestBeforeFinalizeALeaderKeepsTooMuchWorkOutOfTheLog | TestTooMuchWorkFailsThoughTheLeaderCouldNotForeseeIt, at levels 10 and 11, where replicas stop the write, or refuse it. |
 | `atBothLevels`, FuzzEncodedWrites and the shortage test of `machine` | Levels 10 and 11, in place of 9 and 11, since no leader proposes at 9. The replay at 9 keeps its tests and its digest, and TestALeaderDecidesNoWriteBehindAnOldEntry is new. |
 | TestAnOldEntryOfCopiesIsAppliedInLittleMemory, marked for data-2 | TestAnOldEntryOfCopiesTakesLittleMoreMemoryThanItsData. **It demands less:** the old one wanted 100 MB of confirmed values in 64 MiB. |
@@ -64,5 +67,5 @@ The early node's folder kept every byte and date. The lost ones served nothing, 
 | The tests of old folders, old recoveries, old replacements and the previous release | They finalize first, and then demand what they did. |
 | TestAReleaseThatSkipsALevelTouchesNothing | That release waits and names the step, where it exited. The folder must still be unchanged. |
 | TestBackupsCrossARollingUpgradeBothWays | The backups must now be of one instant, which level 10 allows. |
-| TestAfterARollingUpgradeTheEarlierReleaseSaysWhyItRefusesANewLog | An ordinary test with 1b9dac7c. The folder must be unchanged too. |
+| TestAfterARollingUpgradeTheEarlierReleaseSaysWhyItRefusesANewLog | An ordinary test with 1b9dac7c, and with a hash in the log. The folder must be unchanged too. |
 | TestAMemberThatIsStartingDoesNotSayThatItHasNoCluster | It opens its folder as a node does. |

@@ -67,6 +67,11 @@ func catchesUpOnlyOnceItHasRoom(t *testing.T, cramp func(*node)) {
 
 // The other attempt reaches the leader when there is room again, after a power cut.
 func TestARefusalForLackOfRoomHoldsForEveryAttempt(t *testing.T) {
+	t.Run("by its row", func(t *testing.T) { tellOfARefusal(t, false) })
+	t.Run("by its date's threshold", func(t *testing.T) { tellOfARefusal(t, true) })
+}
+
+func tellOfARefusal(t *testing.T, closesDate bool) {
 	tell(t, 3, func(s *stage) {
 		j, known := s.set(0, key(0, 0), "ann"), s.incr(0)
 		s.expect(s.req(s.a, known), outcome.Committed)
@@ -76,9 +81,13 @@ func TestARefusalForLackOfRoomHoldsForEveryAttempt(t *testing.T) {
 		s.expect(s.req(s.a, j), outcome.NotApplied, outcome.NoRoom)
 		s.expect(s.req(s.outsider, known), outcome.Committed)
 		s.must(s.group.state.Stats().Outcomes == before, "the refusal has left no outcome")
+		if closesDate {
+			s.b.short |= room.OldBrief
+			s.pass(6 * time.Second)
+		}
 		s.b.short = 0
 		s.pass(6 * timeout)
-		for range 50 { // so that only snapshots have the threshold
+		for range 50 { // so that only snapshots have the refusal
 			s.commit(s.leader)
 		}
 		s.pass(timeout)
