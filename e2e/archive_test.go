@@ -127,8 +127,10 @@ func TestARestoreUntilATimeUndoesAMistake(t *testing.T) {
 	same(t, strings.Contains(string(o.statusText()), "archive: the last cut is "), true)
 	a.kill()
 	same(t, strings.Contains(string(o.run("archive", "--verify", dir)), "is whole"), true)
-	o.refuses("no cut from before", "restore", dir, "--nodes", "127.0.0.1:1", "--until", "2020-01-01T00:00:00Z")
-	o.refuses("a zone", "restore", dir, "--nodes", "127.0.0.1:1", "--until", "2020-01-01 10:00")
+	o.refuses("no cut from before", "restore", dir, "--nodes", o.Node("n1").Peer, "--until", "2020-01-01T00:00:00Z")
+	o.refuses("still answers", "restore", dir, "--nodes", o.Node("n1").Peer)
+	o.refuses("only onto empty nodes", "restore", dir, "--nodes", o.Node("n1").Peer, "--beside-old")
+	o.refuses("a zone", "restore", dir, "--nodes", o.Node("n1").Peer, "--until", "2020-01-01 10:00")
 
 	restored := o.restoreArchive(dir, "--until", until.Format(time.RFC3339Nano))
 	same(t, restored.served("GET", "seat"), "ann")
@@ -275,4 +277,22 @@ func TestAnArchiveInABucket(t *testing.T) {
 	a.kill()
 	o.run("archive", "--verify", place)
 	same(t, o.restoreArchive(place).served("GET", "seat"), "ann")
+}
+
+func TestAnArchiveGoesOnAfterALossyRecovery(t *testing.T) {
+	heavy(t)
+	t.Parallel()
+	o, dir := operate(t, local.Config{Nodes: 5, Groups: 1, Grace: time.Second, ElectionTimeout: time.Second}), t.TempDir()
+	dead, a := o.Nodes()[2:], o.archive(dir)
+	a.catchUp()
+	o.setPlacementApart()
+	o.loseDataGroups(dead...)
+	o.finishRecovery()
+	c := dial(t, o.Node("n1").Addr)
+	eventually(t, "the group takes a write", func() bool { return c.do("SET", "seat", "ann") == "OK" })
+	a.catchUp()
+	a.kill()
+	same(t, a.logged("no replica has the next entries"), true)
+	o.run("archive", "--verify", dir)
+	same(t, o.restoreArchive(dir).served("GET", "seat"), "ann")
 }

@@ -46,6 +46,7 @@ The survey before it returns as soon as every group has a leader, so a silent no
 | Where is the archive's state? | All of it in each segment's header | No file is ever replaced, and `--until` is a binary search. |
 | The last cut's age | Each survey carries it, and nodes keep it in memory | In the map it would be a placement write each second. The alert looks back a day, for nodes that have restarted. |
 | The fence | `restore` counts it from its own time, as before | Counted from the cut, it lets a lost ID apply twice (model-checked with the prototype). |
+| The old cluster | `restore` asks the addresses in the archive, and refuses if one answers as that cluster | It is a guard, and no proof: a cluster that is only cut off passes. A backup's file has no such guard, since drills beside a serving cluster work today. |
 | The S3 library | minio-go; the binary grew from 36.4 to 38.3 MB with all of this | Keys come only from the environment, so nothing asks a cloud's metadata address. Roles are not supported. |
 
 A base carries each group's members, since a change of members in the log is judged against them. A new level brings a new base, so that no release must replay every old level for ever.

@@ -1,10 +1,8 @@
 package main
 
 import (
-	"context"
 	"errors"
 	"fmt"
-	"io"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -25,7 +23,8 @@ is taken from the backup. With - for FILE it reads standard input; damage is the
 on the way, but still before any node has written anything.
 
 Given an archive's folder or s3://BUCKET/PREFIX, it restores the last cut, or the last
-that was found by --until. It then needs memory for one copy of all the data.
+that was found by --until. It then needs memory for one copy of all the data,
+and refuses while a node of the old cluster answers.
 
 Stop the old cluster first. Writes made after the backup are lost, and their request
 IDs get EXPIRED. So do new IDs for about a minute, since they look just the same.
@@ -42,18 +41,11 @@ a new one stops for good. The restore of an ordinary backup stops nothing.`,
 	var req server.InitRequest
 	addFoundingFlags(cmd, &req)
 	cmd.Flags().IntVar(&req.Groups, "groups", 0, "consensus groups (default: as in the backup)")
-	var until time.Time
-	cmd.Flags().Func("until", "restore an archive to its last cut by this `time`, such as 2030-05-01T10:00:00Z", func(text string) (err error) {
-		until, err = time.Parse(time.RFC3339, text)
-		if err != nil || until.IsZero() {
-			return errors.New("give a date, a time and a zone, such as 2030-05-01T10:00:00Z or 2030-05-01T12:00:00+02:00")
-		}
-		return nil
-	})
+	choice := addArchiveFlags(cmd)
 
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		req.Settings = chosenSettings(cmd.Flags())
-		f, c, err := restoreFrom(cmd, r, args[0], until, req)
+		f, c, err := restoreFrom(cmd, r, args[0], choice, req)
 		if err != nil {
 			return err
 		}
@@ -72,18 +64,18 @@ a new one stops for good. The restore of an ordinary backup stops nothing.`,
 	root.AddCommand(cmd)
 }
 
-func restoreFrom(cmd *cobra.Command, r *remote, path string, until time.Time, req server.InitRequest) (backup.Summary, *server.FoundingPlan, error) {
+func restoreFrom(cmd *cobra.Command, r *remote, path string, choice *archiveChoice, req server.InitRequest) (backup.Summary, *server.FoundingPlan, error) {
 	progress := groupProgress(cmd, "sent")
 	if archiver.IsArchive(path) {
-		state, err := replayArchive(cmd.Context(), path, until)
+		state, err := choice.replay(cmd.Context(), *r, path)
 		if err != nil {
 			return backup.Summary{}, nil, fmt.Errorf("%s cannot be restored: %w", path, err)
 		}
 		defer state.Close()
 		return backup.RestoreStream(cmd.Context(), r.adminAt, state, req, progress)
 	}
-	if !until.IsZero() {
-		return backup.Summary{}, nil, fmt.Errorf("--until needs an archive, and %s is not a folder or a bucket", path)
+	if *choice != (archiveChoice{}) {
+		return backup.Summary{}, nil, fmt.Errorf("--until and --beside-old need an archive, and %s is not a folder or a bucket", path)
 	}
 	if path == "-" {
 		return backup.RestoreStream(cmd.Context(), r.adminAt, cmd.InOrStdin(), req, progress)
@@ -95,16 +87,4 @@ func restoreFrom(cmd *cobra.Command, r *remote, path string, until time.Time, re
 	defer f.Close()
 	c, err := f.Restore(cmd.Context(), r.adminAt, req, progress)
 	return f.Summary, c, err
-}
-
-func replayArchive(ctx context.Context, place string, until time.Time) (io.ReadCloser, error) {
-	store, err := archiver.OpenStore(place)
-	if err != nil {
-		return nil, err
-	}
-	replayed, err := archiver.Replay(ctx, store, until)
-	if err != nil {
-		return nil, err
-	}
-	return replayed.Backup(), nil
 }

@@ -51,8 +51,15 @@ func (n *nodes) addrOf(id cluster.NodeID) string {
 	return n.addrs[id]
 }
 
+func (n *nodes) all() []string {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return slices.Sorted(maps.Values(n.addrs))
+}
+
 // chooseAnother takes the nodes in turn. The operator's choice comes after every few, since it may be the only one in reach.
 func (n *nodes) chooseAnother() {
+	addrs := n.all()
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	const few = 3
@@ -61,6 +68,5 @@ func (n *nodes) chooseAnother() {
 		n.chosen = ""
 		return
 	}
-	addrs := slices.Sorted(maps.Values(n.addrs))
-	n.chosen = addrs[len(addrs)-1-(n.turn-n.turn/(few+1)-1)%len(addrs)] // from the last, as the operator has likely named the first
+	n.chosen = addrs[(n.turn-n.turn/(few+1))%len(addrs)]
 }

@@ -25,8 +25,17 @@ type Replayed struct {
 	groups []*machine.Machine
 }
 
-// Replay rebuilds the last cut that was found by until, or the last of all if that is zero.
-func Replay(ctx context.Context, store Store, until time.Time) (*Replayed, error) {
+// A Point is a cut that has been chosen for a replay.
+type Point struct {
+	Cluster string
+	Addrs   []string // that its nodes had then
+
+	store Store
+	last  *segment // which names the cut
+}
+
+// Choose returns the last cut that was found by until, or the last of all if that is zero.
+func Choose(ctx context.Context, store Store, until time.Time) (*Point, error) {
 	c, err := list(ctx, store)
 	if err != nil {
 		return nil, err
@@ -38,11 +47,26 @@ func Replay(ctx context.Context, store Store, until time.Time) (*Replayed, error
 	if last.Level > cluster.NewestLevel {
 		return nil, fmt.Errorf("the archive is of level %d; use a newer release", last.Level)
 	}
+	if base := last.Cut.Base; !until.IsZero() && base.From < c.segments[0] {
+		return nil, fmt.Errorf("%s is missing; was that time longer ago than --keep?", segmentName(base.From))
+	}
+	return &Point{last.Cluster, last.Addrs, store, last}, nil
+}
+
+// Replay is [Choose] and [Point.Replay].
+func Replay(ctx context.Context, store Store, until time.Time) (*Replayed, error) {
+	p, err := Choose(ctx, store, until)
+	if err != nil {
+		return nil, err
+	}
+	return p.Replay(ctx)
+}
+
+// Replay rebuilds the state at p.
+func (p *Point) Replay(ctx context.Context) (*Replayed, error) {
+	store, last := p.store, p.last
 	r := &Replayed{Cut: last.Cut}
 	if err := r.loadBase(ctx, store); err != nil {
-		if _, listed := c.bases[r.Cut.Base.Name]; !listed && !until.IsZero() {
-			err = fmt.Errorf("%w; was that time longer ago than --keep?", err)
-		}
 		return nil, err
 	}
 	if err := r.applySegments(ctx, store, last); err != nil {

@@ -47,6 +47,7 @@ type header struct {
 	Previous []byte           `json:"previous,omitempty"` // the sum of the segment before
 	Level    cluster.Level    `json:"level"`
 	Settings cluster.Settings `json:"settings,omitzero"`
+	Addrs    []string         `json:"addrs,omitempty"` // of the nodes, for clients
 	archive.Head
 }
 

@@ -83,10 +83,13 @@ func (s *session) ask(ctx context.Context, addr, verb string, arg, reply any) er
 // findCuts also starts a reader for each node that it hears of.
 func (s *session) findCuts(ctx context.Context, start func(task func(context.Context))) {
 	failures, reading := trouble{Logger: s.Logger, what: "finding a cut"}, map[cluster.NodeID]bool{}
-	for ctx.Err() == nil {
+	for timeout := answerTimeout; ctx.Err() == nil; {
 		began := time.Now()
-		found, err := s.tryCut(ctx)
+		attempt, cancel := context.WithTimeout(ctx, timeout)
+		found, err := s.tryCut(attempt)
+		cancel()
 		failures.note(ctx, err)
+		timeout = answerTimeout/5 + 2*time.Since(began) // a node that has just answered, and now takes far longer, has fallen silent
 		if err != nil {
 			s.nodes.chooseAnother() // this one may not reach every leader
 		}
@@ -217,6 +220,7 @@ func (s *session) seal() *segment {
 	}
 	next := &segment{header: s.stored.header}
 	next.Previous, next.Level, next.Settings = s.stored.sum, s.level, s.settings
+	next.Addrs = s.nodes.all()
 	next.Head, next.runs = s.recorder.Seal()
 	return next
 }
