@@ -11,21 +11,21 @@ import (
 
 func TestADeadGroupHoldsUpNothingAtTheProxy(t *testing.T) {
 	t.Parallel()
-	t.Run("killed", func(t *testing.T) {
-		checkDeadGroup(t, (*local.Node).Kill, func(n *local.Node) { must(t, n.Start()) })
-	})
-	t.Run("frozen", func(t *testing.T) { checkDeadGroup(t, (*local.Node).Pause, (*local.Node).Resume) })
+	start := func(n *local.Node) { must(t, n.Start()) }
+	t.Run("most replicas killed", func(t *testing.T) { checkDeadGroup(t, 3, (*local.Node).Kill, start) })
+	t.Run("most replicas frozen", func(t *testing.T) { checkDeadGroup(t, 3, (*local.Node).Pause, (*local.Node).Resume) })
+	t.Run("the only replica frozen", func(t *testing.T) { checkDeadGroup(t, 1, (*local.Node).Pause, (*local.Node).Resume) })
 }
 
-func checkDeadGroup(t *testing.T, stop, restore func(*local.Node)) {
-	c := startCluster(t, local.Config{Nodes: 4, Groups: 8, Replicas: 3})
+func checkDeadGroup(t *testing.T, replicas int, stop, restore func(*local.Node)) {
+	c := startCluster(t, local.Config{Nodes: 4, Groups: 8, Replicas: replicas})
 	lost := c.Nodes()[2:]
 	var dead, healthy string
 	node, deadKeys := dial(t, c.Addrs()[0]), map[cluster.GroupID]string{}
 	for i := range 200 {
 		key := fmt.Sprint("{", i, "}")
 		voters := fmt.Sprint(node.served("LOCATE", key).([]any)[3])
-		if strings.Contains(voters, lost[0].Addr) && strings.Contains(voters, lost[1].Addr) {
+		if strings.Count(voters, lost[0].Addr)+strings.Count(voters, lost[1].Addr) > replicas/2 {
 			dead, deadKeys[c.GroupOf(key)] = key, key
 		} else {
 			healthy = key
@@ -34,7 +34,8 @@ func checkDeadGroup(t *testing.T, stop, restore func(*local.Node)) {
 	p := startSidecar(t, c, "--timeout", "2500ms")
 	gateway := dial(t, p.addr)
 	gateway.store(healthy, "free")
-	gateway.store(dead, "0")
+	earlier := newID()
+	gateway.commit(earlier, "SET", dead, "0")
 	for _, n := range lost {
 		stop(n)
 	}
@@ -59,6 +60,7 @@ func checkDeadGroup(t *testing.T, stop, restore func(*local.Node)) {
 		gateway.expectError("NOTREADY", "REQ", id, "INCR", dead)
 		gateway.expectError("NOTREADY", "ONCE", id, "INCR", dead)
 		gateway.expectError("NOTREADY", "CANCEL", dead, id)
+		gateway.expect("[[unknown cut-off]]", "FATE", dead, "TERM", 1000, earlier)
 		must(t, deadline.Err())
 	}
 	const pipelined = 5000

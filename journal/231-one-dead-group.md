@@ -18,7 +18,7 @@ The group is down after the longer of ten election timeouts and `--timeout`. The
 
 A line refuses only between two batches. Nothing that it refuses has an open attempt, or passes an earlier command on its slot, so the refusal is true.
 A client's own ID gets `NOTREADY`, since another copy may exist. Declining through the engine, as after a timeout, would have said `unknown` whenever most replicas are silent.
-`FATE` still goes out, for one election timeout: a replica may know an outcome without a leader.
+A first version still sent `FATE` on, guessing that the replica that is left could tell an outcome. It cannot: without a majority, it says `unknown` even of a write that it has applied. So the proxy says that at once.
 
 ## Gain
 

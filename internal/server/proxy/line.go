@@ -77,9 +77,6 @@ func (l *line) sendNext(now time.Duration) {
 		b.send(now, b.reqs[0], (*batch).endFetch)
 		return
 	}
-	if b.reqs[0].Kind == request.Fate && b.up.outages.down(b.group) { // a replica that knows says so at once
-		b.deadline = min(b.deadline, now+b.up.outages.pace().ElectionTimeout)
-	}
 	if i := slices.IndexFunc(b.reqs, l.overdueAt(now)); i == 0 {
 		b.reqs, b.deadline = b.reqs[:1], now
 	} else if i > 0 {
