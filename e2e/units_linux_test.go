@@ -82,7 +82,7 @@ func readUnit(t *testing.T, name string) unit {
 	applied := strings.Fields(`LimitNOFILE UMask CapabilityBoundingSet NoNewPrivileges RestrictAddressFamilies
 		SystemCallFilter SystemCallErrorNumber ProtectSystem ProtectControlGroups ProtectKernelModules ProtectKernelTunables PrivateTmp`)
 	notApplied := strings.Fields(`Description After Wants WantedBy Type ExecStart ExecReload Restart RestartSec RestartPreventExitStatus TimeoutStopSec
-		User StateDirectory StateDirectoryMode RuntimeDirectory RuntimeDirectoryMode RuntimeDirectoryPreserve Environment PrivateDevices ProtectHome`)
+		User StateDirectory StateDirectoryMode RuntimeDirectory RuntimeDirectoryMode RuntimeDirectoryPreserve Environment EnvironmentFile PrivateDevices ProtectHome`)
 	u := unit{}
 	for line := range strings.Lines(textOf(t, "../deploy", name)) {
 		key, value, isSetting := strings.Cut(line, "=")
