@@ -22,7 +22,7 @@ func TestTheGuidesPrograms(t *testing.T) {
 		"js": func(t *testing.T, source string) []string { return inNode(t, tempFile(t, "guide.mjs", source)) },
 		"go": func(t *testing.T, source string) []string {
 			return []string{"go", "run", tempFile(t, "guide.go", `package main
-import ("context"; "fmt"; "log"; "time"; "github.com/tallyhoe/verdict/client")
+import ("context"; "fmt"; "log"; "time"; "github.com/redis/go-redis/v9"; "github.com/tallyhoe/verdict/client"; "github.com/tallyhoe/verdict/clients/goredis")
 func main() { ctx := context.Background()
 `+source+"}")}
 		},

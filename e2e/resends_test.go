@@ -63,6 +63,9 @@ func TestTheGuidesWatchForRedisPyTellsALostExecFromAConflict(t *testing.T) {
 	for want, reply := range map[string]string{"held": "*1\r\n+OK\r\n", "start again": "*-1\r\n", "pending": ""} {
 		var execs atomic.Int64
 		url := fakeProxy(t, func(words []any) string {
+			if words[0] == "ONCE" {
+				words = words[2:]
+			}
 			switch words[0] {
 			case "GET":
 				return "$-1\r\n"
@@ -76,8 +79,8 @@ func TestTheGuidesWatchForRedisPyTellsALostExecFromAConflict(t *testing.T) {
 			}
 			return "+OK\r\n"
 		})
-		same(t, output(t, "", needRedisPy(t), "-c", "import redis\nfrom redis.backoff import NoBackoff\nfrom redis.retry import Retry\n"+
-			"r = redis.Redis.from_url('"+url+"', "+settingsBehindTheProxy(t, "redis-py")+")\n"+recipe), want+"\n")
+		argv := inPython(t, tempFile(t, "watch.py", "import redis, verdict\nr = verdict.once(redis.Redis.from_url('"+url+"'))\n"+recipe))
+		same(t, output(t, "", argv[0], argv[1:]...), want+"\n")
 		same(t, execs.Load(), 1)
 	}
 }

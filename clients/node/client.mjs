@@ -1,10 +1,11 @@
 // Seats, pools, carts and the feed of a Verdict cluster, through `verdict proxy`. See docs/gateways.md.
-import { randomUUID } from "node:crypto";
 import { readFileSync } from "node:fs";
 import { Connections, Refused, Trimmed, Unavailable, Unexecuted, slotOfKey } from "./connection.mjs";
+import { newId } from "./id.mjs";
 import { decode } from "./text.mjs";
 
-export { Refused, Trimmed, Unavailable };
+export { once } from "./adapter.mjs";
+export { Refused, Trimmed, Unavailable, newId };
 
 /**
  * The write is durable, and `result` is its reply. If that is an error, it is in `error`, and nothing changed.
@@ -30,12 +31,6 @@ export { Refused, Trimmed, Unavailable };
 
 const CART_SCRIPT = readFileSync(new URL("cart.lua", import.meta.url), "utf8");
 const CART_LISTS = Array.from({ length: 16 }, (_, i) => `{carts:${i}}`);
-
-/** Returns a request ID, which is a UUIDv7. Settle its write within the retention period, five minutes by default. */
-export function newId() {
-  const now = Date.now().toString(16).padStart(12, "0");
-  return `${now.slice(0, 8)}-${now.slice(8)}-7${randomUUID().slice(15)}`;
-}
 
 /** A client of `verdict proxy`, for a whole process. Each write takes an `id` from `newId`, for callers that store it first. */
 export class Verdict {

@@ -1,5 +1,4 @@
-/** Returns a request ID, which is a UUIDv7. Settle its write within the retention period, five minutes by default. */
-export function newId(): string;
+export { once } from "./adapter.mjs";
 /** A client of `verdict proxy`, for a whole process. Each write takes an `id` from `newId`, for callers that store it first. */
 export class Verdict {
     /**
@@ -169,4 +168,5 @@ export type Page = {
 import { Refused } from "./connection.mjs";
 import { Trimmed } from "./connection.mjs";
 import { Unavailable } from "./connection.mjs";
-export { Refused, Trimmed, Unavailable };
+import { newId } from "./id.mjs";
+export { Refused, Trimmed, Unavailable, newId };

@@ -1,5 +1,6 @@
 """Seats, pools, carts and the feed of a Verdict cluster, through `verdict proxy`. See docs/gateways.md."""
 
+from .adapter import once
 from .client import Verdict
 from .model import (
     CartState, Change, Committed, NotApplied, Outcome, Page, Pool, Position,
@@ -8,5 +9,5 @@ from .model import (
 
 __all__ = [
     "CartState", "Change", "Committed", "NotApplied", "Outcome", "Page", "Pool", "Position",
-    "Refused", "Trimmed", "Unavailable", "Unknown", "Verdict", "new_id",
+    "Refused", "Trimmed", "Unavailable", "Unknown", "Verdict", "new_id", "once",
 ]

@@ -1,0 +1,60 @@
+// Package goredis makes it safe for go-redis to resend writes to Verdict:
+//
+//	r := goredis.Once(redis.NewClient(&redis.Options{Addr: "127.0.0.1:6400"}))
+//
+// It is apart from package client, so that users of that do not link go-redis. See docs/gateways.md for the errors.
+package goredis
+
+import (
+	"context"
+
+	"github.com/redis/go-redis/v9"
+
+	"github.com/tallyhoe/verdict/client"
+)
+
+// Once makes each call of r take effect at most once, however often r sends it, and returns r.
+// Add other hooks first, or they see each command behind its prefix.
+//
+// Do not give it the clients of a ClusterClient's nodes. That resends from outside them, so each copy would get a new ID.
+func Once(r *redis.Client) *redis.Client {
+	r.AddHook(hook{})
+	return r
+}
+
+// A hook runs outside go-redis's loops of retries, so every copy of a command has the same ID.
+type hook struct{}
+
+func (hook) DialHook(next redis.DialHook) redis.DialHook { return next }
+
+func (hook) ProcessHook(next redis.ProcessHook) redis.ProcessHook {
+	return func(ctx context.Context, cmd redis.Cmder) error { return next(ctx, withID(cmd)) }
+}
+
+func (hook) ProcessPipelineHook(next redis.ProcessPipelineHook) redis.ProcessPipelineHook {
+	return func(ctx context.Context, cmds []redis.Cmder) error {
+		sent := make([]redis.Cmder, len(cmds))
+		for i, cmd := range cmds {
+			sent[i] = withID(cmd)
+		}
+		return next(ctx, sent)
+	}
+}
+
+// A prefixed command is sent as its own args, and its reply goes to the caller's command.
+type prefixed struct {
+	redis.Cmder
+	args []any
+}
+
+func (p *prefixed) Args() []any { return p.args }
+
+// withID prefixes reads too. The server ignores their IDs, and so no list of writes can be out of date.
+func withID(cmd redis.Cmder) redis.Cmder {
+	_, adapted := cmd.(*prefixed)
+	if name := cmd.Name(); adapted || name == "once" || name == "multi" { // go-redis asserts the type of its MULTI
+		return cmd
+	}
+	args := cmd.Args()
+	return &prefixed{cmd, append(append(make([]any, 0, 2+len(args)), "once", client.NewID().String()), args...)}
+}

@@ -1,0 +1,80 @@
+"""Makes it safe for redis-py to resend writes: r = once(redis.Redis(port=6400)). See docs/gateways.md for the errors."""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+from functools import cache
+from typing import Any, TypeVar
+
+import redis
+import redis.asyncio
+
+from .model import new_id
+
+Client = TypeVar("Client", bound="redis.Redis | redis.asyncio.Redis")
+
+
+def once(client: Client) -> Client:
+    """Makes each call of client take effect at most once, however often client sends it, and returns client."""
+    kind: Any = type(client)
+    if not issubclass(kind, (redis.Redis, redis.asyncio.Redis)):
+        raise TypeError(f"once takes a Redis, not a {kind.__name__}: connect a plain client to the proxy, or to any node")
+    # A subclass, since methods on the instance would make a cycle, and a pipeline that is dropped would keep its connection.
+    if not hasattr(client, "_has_once"):
+        client.__class__ = _adapted(kind)
+    return client
+
+
+class _Name(str):
+    """A command's name. redis-py chooses the reply's parser by its text, and sends the words of its encoding.
+
+    Reads have the prefix too. The server ignores their IDs, and so no list of writes can be out of date.
+    """
+
+    id = ""  # dated when it is first sent, since a pipeline may be filled long before
+
+    def encode(self, encoding: str = "utf-8", errors: str = "strict") -> bytes:
+        self.id = self.id or new_id()
+        return f"ONCE {self.id} {self}".encode(encoding, errors)
+
+
+@cache
+def _adapted(base: Any) -> Any:
+    class Once(base):
+        _has_once = True
+
+        def execute_command(self, name: str | bytes, *args: Any, **options: Any) -> Any:
+            text = name.decode() if isinstance(name, bytes) else name
+            return super().execute_command(text if text.upper() == "ONCE" else _Name(text), *args, **options)
+
+        def pipeline(self, *args: Any, **options: Any) -> Any:
+            return once(super().pipeline(*args, **options))
+
+    class Pipeline(Once):
+        def execute(self, *args: Any, **options: Any) -> Any:
+            with _true_errors(self.command_stack):
+                return super().execute(*args, **options)
+
+    class AsyncPipeline(Once):
+        async def execute(self, *args: Any, **options: Any) -> Any:
+            with _true_errors(self.command_stack):
+                return await super().execute(*args, **options)
+
+    if issubclass(base, redis.client.Pipeline):
+        return Pipeline
+    return AsyncPipeline if issubclass(base, redis.asyncio.client.Pipeline) else Once
+
+
+@contextmanager
+def _true_errors(queued: list[Any]) -> Iterator[None]:
+    """Replaces the errors by which redis-py would hide that a transaction has run."""
+    try:
+        yield
+    except redis.WatchError as e:  # also if the reply to EXEC is lost, and callers would then run the transaction again
+        ids = [args[0].id for args, _ in queued if getattr(args[0], "id", "")]
+        if ids and not str(e).startswith("Watched variable changed"):
+            raise redis.ResponseError(f"UNKNOWN {ids[-1]}") from e  # an EXEC has the last ID of its transaction
+        raise
+    except redis.ResponseError as e:
+        if str(e).startswith("Wrong number of response items"):  # a copy's command was not queued, and EXEC gave an earlier copy's result
+            raise redis.ResponseError("COMMITTED the transaction was executed, and its reply is lost") from e
+        raise
