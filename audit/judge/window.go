@@ -77,7 +77,7 @@ func (j *judge) outsideWindow(w *write, c *record.Call) bool {
 
 // leftOpen reports whether a node may still hold the call after its end.
 func leftOpen(c *record.Call) bool {
-	return c.Status == record.GaveUp || c.Status == record.Closed || c.Status == record.Unknown || c.Detail == "UNKNOWN"
+	return c.Status == record.GaveUp || c.Status == record.Closed || c.Status == record.Unknown || c.Detail == "UNKNOWN" || leavesEarlierCopy(c)
 }
 
 // inForceUntil returns the last moment, up to now, at which retention period i can have been in force.

@@ -101,7 +101,7 @@ func (r *Recorder) followUp(q *request, last *record.Call) step {
 		if rand.N(10) == 0 {
 			return step{call: q.recheck(last.Position.Term)}
 		}
-	case last.Detail == "cancelled" || last.Detail == "no-room":
+	case last.Detail == "cancelled" || last.Detail == "no-room" || last.Detail == "late":
 		q.void = true
 		if q.repeatable() {
 			return step{call: q.again(record.Req, 0)}
