@@ -50,7 +50,7 @@ func TestAWriteIsKnownToEndAHoldByItsForm(t *testing.T) {
 		for word := range strings.FieldsSeq(text) {
 			job.Body = resp.AppendBulk(job.Body, word)
 		}
-		if job.endsHold() != want {
+		if job.endsHold(new(parsed)) != want {
 			t.Errorf("%s: got %v", text, !want)
 		}
 	}
