@@ -210,6 +210,7 @@ Models wrote and checked all of it. An entry describes the code of its time, and
 - [231. One dead group must not stall a gateway](231-one-dead-group.md)
 - [237. CI in lanes](237-ci-in-lanes.md)
 - [238. Tests that are not about time](238-tests-that-are-not-about-time.md)
+- [239. The independent check of changed tests](239-the-independent-check.md)
 - [240. Collections: hidden rows, and one counted tree](240-collections.md)
 - [241. Checking collections](241-checking-collections.md)
 - [242. Reads between general writes](242-reads-between-general-writes.md)

@@ -111,7 +111,7 @@ func TestNothingIsRefusedAtFourFifthsOfCapacity(t *testing.T) {
 				all, _ := f.offer(rate, 500*ms)
 				all.add(trouble(f))
 				after, _ := f.offer(rate, 3*time.Second)
-				if all.add(after); all.failed > 0 || all.lastVerdict > 2*electionTimeout {
+				if all.add(after); all.failed > 0 || all.lastSettled > 2*electionTimeout {
 					t.Errorf("%+v", all)
 				}
 			})

@@ -302,7 +302,7 @@ func (f *fleet) failover(rate int, outage time.Duration) (all tally) {
 		for _, c := range gw.callers {
 			for r := range c.pending.all() {
 				if r.Kind == Write && !r.Unapplied() && f.leaders[c.group] == f.dead {
-					f.held[r] = true
+					f.held[r], r.FirstVerdict = true, 0 // an earlier refusal is no verdict on the attempt that is open
 				}
 			}
 		}

@@ -203,7 +203,7 @@ func TestNothingIsRefusedThroughAFailoverBelowCapacity(t *testing.T) {
 			f := sale(clients, delay)
 			before, _ := f.offer(capacity*7/10, time.Second)
 			got := f.failover(capacity*7/10, 100*ms)
-			if before.failed+got.failed > 0 || got.lastVerdict > 2*electionTimeout {
+			if before.failed+got.failed > 0 || got.lastSettled > 2*electionTimeout {
 				t.Errorf("%d clients, a delay of %v: %+v, and then %+v", clients, delay, before, got)
 			}
 		}
@@ -281,7 +281,7 @@ func TestAFailoverCommitsTheBacklogOfNewClients(t *testing.T) {
 		gw.submit(2500)
 		gw.callers = all
 	}
-	if got := f.failover(capacity/10, 50*ms); got.failed > 0 || got.lastVerdict > electionTimeout {
+	if got := f.failover(capacity/10, 50*ms); got.failed > 0 || got.lastVerdict > electionTimeout || got.lastSettled > 2*electionTimeout {
 		t.Errorf("%+v", got)
 	}
 }
