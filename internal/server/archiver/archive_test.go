@@ -135,6 +135,18 @@ func TestEveryFlippedBitOfASegmentIsNoticed(t *testing.T) {
 	}
 }
 
+func TestALargeSegmentIsReadBack(t *testing.T) {
+	data := make([]byte, 2*frameBytes+1)
+	rand.NewChaCha8([32]byte{}).Read(data)
+	file, err := (&segment{header: header{Groups: 1}, runs: []archive.Run{{Data: data}}}).encode()
+	must(t, err)
+	s, err := decodeSegment(file)
+	must(t, err)
+	if !bytes.Equal(s.runs[0].Data, data) {
+		t.Error("its entries have changed")
+	}
+}
+
 func TestAnUnusableBaseIsNamed(t *testing.T) {
 	baseOf := func(store Folder) string {
 		paths, _ := filepath.Glob(store.path("base-000000000005-*"))

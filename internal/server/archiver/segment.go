@@ -6,7 +6,7 @@
 //	segment-000000000007        what the groups have applied since segment 6
 //	base-000000000007-RANDOM    a backup without a cut, which needs no segment before 7; see package backup
 //
-//	segment = "VARC"  version:4  zstd(body)  sum:32
+//	segment = "VARC"  version:4  zstd(body, in any number of frames)  sum:32
 //	body    = length:4  header  run...
 //	run     = group:2  after-term:8  after-index:8  last-term:8  last-index:8  length:4  entry...
 //	entry   = term:8  type:1  length:4  bytes
@@ -24,6 +24,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -65,7 +66,7 @@ type runHead struct {
 
 // Without options that are out of range, these cannot fail.
 var (
-	compressor, _   = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false), zstd.WithEncoderConcurrency(1))
+	compressor, _   = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false))
 	decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(0))
 )
 
@@ -87,10 +88,23 @@ func (s *segment) encode() ([]byte, error) {
 		}
 		body = append(body, r.Data...)
 	}
-	file := compressor.EncodeAll(body, le.AppendUint32([]byte(magic), version))
+	file := slices.Concat(le.AppendUint32([]byte(magic), version), compress(body))
 	sum := sha256.Sum256(file)
 	s.sum = sum[:]
 	return append(file, s.sum...), nil
+}
+
+// frameBytes is how much one processor compresses at a time. One alone would hardly keep up with a sale.
+const frameBytes = 4 << 20
+
+func compress(body []byte) []byte {
+	frames := slices.Collect(slices.Chunk(body, frameBytes))
+	var work sync.WaitGroup
+	for i := range frames {
+		work.Go(func() { frames[i] = compressor.EncodeAll(frames[i], nil) })
+	}
+	work.Wait()
+	return slices.Concat(frames...)
 }
 
 var errDamaged = errors.New("it is damaged")
