@@ -57,3 +57,25 @@ A base carries each group's members, since a change of members in the log is jud
 - `verdict chaos --archive` checks every cut against the history, restores one from under load and asks the fate of every recent write, and compares the last cut's keys with the cluster's.
 - `e2e/archive_test.go` destroys all nodes in mid-sale, and has the archiver's and the store's faults. TestABackupInMidSaleTearsNoCart now shares its buyers and its check with that, and demands the same.
 - `testdata/level-11` pins the format.
+
+## What it costs
+
+**Five nodes, the generator and the archiver on three cores of a busy machine,** with 64 groups, in turn, three runs each. The archive was in a folder.
+
+    verdict bench --local D --warmup 3s --drain 3s --keys 50000 --rate 48000 --duration 12s    # and --rate 0 --in-flight 30000 --duration 6s
+
+| | Without | With an archive |
+|---|---|---|
+| Write p99 at 8,000 writes a second, ms | 70, 40, 57 | 152, 139, 37 |
+| Closed loop, thousands of operations a second | 150, 176, 151 | 170, 130, 183 |
+| The nodes' memory, MB | 874, 852, 855 | 931, 933, 906 |
+| Age of the last stored cut just before the next, median, s | | 1.25, 1.24, 1.21; closed loop 1.36, 1.48, 1.43 |
+| The same, worst | | 2.43, 1.81, 1.84; closed loop 1.64, 2.20, 2.13 |
+| Replay, with loading the base | | 117,000 writes in 0.17 to 0.19 s |
+
+The rate is within the noise. The tail is not: with so few cores the pause's round trip waits for processors, and two runs of three had over twice the p99.
+Freezing the node that finds the cuts stopped them for 6.4 s at first. The archiver now gives a node one second more than twice its last answer took, and the gap was 2.4 s.
+
+Of 3,000 first seeds, three failed `three-answers`: a leader that was frozen freed its floor of IDs. The archive was not the cause, and they pass with 8d70e7e4. Then 4,000 seeds passed, with 34,400 replayed cuts and 10,874 gaps.
+
+**Not measured:** a real bucket, which gets one segment at a time; and the pause on hundreds of machines, where the slowest leader sets it.
