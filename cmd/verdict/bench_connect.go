@@ -35,6 +35,7 @@ func (b *bench) connect(ctx context.Context, progress io.Writer) (benchTarget, e
 		})
 	}
 
+	b.Workers = b.WorkersFor(b.clients)
 	runtime.GOMAXPROCS(b.Threads(b.clients))
 
 	// A client has o.Connections to each node that leads a group.

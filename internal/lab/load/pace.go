@@ -20,6 +20,9 @@ const (
 	// burst is how many commands a worker sends before it looks at answers and
 	// the clock again.
 	burst = 512
+
+	// Among manyClients, nearly every call is a packet, and costs its worker several times as much.
+	manyClients = 100
 )
 
 // nap sleeps, in the kernel if it is to be brief. An idle Go runtime rounds its own timers up to a
@@ -45,11 +48,14 @@ func (w *worker) sellOpen(ctx context.Context, turns schedule, window int, close
 	if s.cfg.Rate >= busyRate {
 		least = busyTick
 	}
+	// Hundreds of clients have threads to spare, and so many goroutines that a worker which gave way to them would fall behind.
+	gateways, _ := s.target.(Gateways)
+	crowded := len(gateways) >= manyClients
 	for turns.due() < closes && ctx.Err() == nil {
 		w.collect()
 		if now := w.sendDue(&turns, window, closes); turns.due() > now {
 			nap(min(max(least, turns.due()-now), 50*tick) - (s.clock.now() - now))
-		} else {
+		} else if !crowded {
 			runtime.Gosched() // or what it has sent would wait for the thread
 		}
 	}
