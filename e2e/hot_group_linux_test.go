@@ -56,13 +56,13 @@ func TestVerdictsArePromptAtGatewaysOnASlowNetwork(t *testing.T) {
 	failed := time.Now()
 	leader.Pause()
 	var open sync.WaitGroup
-	holds := make([]struct{ sent, done time.Time }, 20_000)
+	holds := make([]timedWrite, 20_000)
 	for i := range holds {
 		open.Add(1)
-		holds[i].sent = time.Now()
+		holds[i].called = time.Now()
 		gateways[i%len(gateways)].Start(randomHold(), func(o client.Outcome) {
 			defer open.Done()
-			if holds[i].done = time.Now(); o.Status == client.Unknown {
+			if holds[i].end(&o); o.Status == client.Unknown {
 				t.Error(o)
 			}
 		})
@@ -70,15 +70,16 @@ func TestVerdictsArePromptAtGatewaysOnASlowNetwork(t *testing.T) {
 	open.Wait()
 
 	elected, pending, late, worst := electionsSince(t, c, failed)[0], 0, 0, time.Duration(0)
+	var settled time.Duration
 	for _, h := range holds {
-		if h.sent.Before(elected) && h.done.After(elected) {
-			pending, worst = pending+1, max(worst, h.done.Sub(elected))
-			if h.done.Sub(elected) > 2*local.DefaultElectionTimeout {
+		if h.called.Before(elected) && h.done.After(elected) {
+			pending, worst, settled = pending+1, max(worst, h.verdictAfter(elected)), max(settled, h.done.Sub(elected))
+			if h.verdictAfter(elected) > 2*local.DefaultElectionTimeout {
 				late++
 			}
 		}
 	}
-	t.Logf("%d holds were pending, and the last had its verdict after %v", pending, worst)
+	t.Logf("%d holds were pending, the last had its verdict after %v, and all had settled after %v", pending, worst, settled)
 	if pending == 0 {
 		t.Skip("the machine is too busy: no hold was pending at the election")
 	}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/tallyhoe/verdict/audit/load"
 	"github.com/tallyhoe/verdict/client"
+	sales "github.com/tallyhoe/verdict/internal/lab/load"
 	"github.com/tallyhoe/verdict/internal/lab/local"
 	"github.com/tallyhoe/verdict/internal/lab/mark"
 )
@@ -40,8 +41,8 @@ func TestVerdictsArePromptInASurge(t *testing.T) {
 	c := startCluster(t, local.Config{Nodes: 5, Groups: 64, PrepareThread: onTwoCores})
 	defer killAbove(c, 1<<30)()
 	type write struct {
-		key        string
-		sent, done time.Time
+		key string
+		timedWrite
 	}
 	var mu sync.Mutex
 	var slow []write
@@ -60,9 +61,9 @@ func TestVerdictsArePromptInASurge(t *testing.T) {
 			var cmd client.Command
 			for ; surge.Err() == nil; time.Sleep(time.Millisecond) {
 				for range 75 {
-					w := write{key: fmt.Sprint("count", rand.N(1024)), sent: time.Now()}
-					gateway.Start(cmd.Incr([]byte(w.key), 1), func(client.Outcome) {
-						if w.done = time.Now(); w.done.Sub(w.sent) > 2*local.DefaultElectionTimeout {
+					w := write{fmt.Sprint("count", rand.N(1024)), timedWrite{called: time.Now()}}
+					gateway.Start(cmd.Incr([]byte(w.key), 1), func(o client.Outcome) {
+						if w.end(&o); w.done.Sub(w.called) > 2*local.DefaultElectionTimeout {
 							mu.Lock()
 							defer mu.Unlock()
 							slow = append(slow, w)
@@ -86,7 +87,7 @@ func TestVerdictsArePromptInASurge(t *testing.T) {
 	defer mu.Unlock()
 	for _, w := range slow {
 		at, ok := elected[int(c.GroupOf(w.key))]
-		if took := w.done.Sub(at); ok && w.sent.Before(at) && took > 2*local.DefaultElectionTimeout {
+		if took := w.verdictAfter(at); ok && w.called.Before(at) && took > 2*local.DefaultElectionTimeout {
 			late, worst = late+1, max(worst, took)
 		}
 	}
@@ -94,6 +95,20 @@ func TestVerdictsArePromptInASurge(t *testing.T) {
 	if late > 0 {
 		bug.Errorf("%d writes had their verdicts more than two timeouts after the election, and the last after %v", late, worst)
 	}
+}
+
+// A timedWrite is one call of the Go client. It waited longest for a verdict from sent until decided.
+type timedWrite struct{ called, sent, decided, done time.Time }
+
+func (w *timedWrite) end(o *client.Outcome) {
+	held := sales.HeldPart(o)
+	w.done = time.Now()
+	w.sent, w.decided = w.called.Add(held.From), w.called.Add(min(held.Until, w.done.Sub(w.called)))
+}
+
+// verdictAfter counts from an election, or from sending if that was later.
+func (w *timedWrite) verdictAfter(election time.Time) time.Duration {
+	return min(w.decided.Sub(election), w.decided.Sub(w.sent))
 }
 
 var electionLine = regexp.MustCompile(`(?m)^time=(\S+) .*"elected leader" group=(\d+) `)
