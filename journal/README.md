@@ -208,6 +208,8 @@ Models wrote and checked all of it. An entry describes the code of its time, and
 - [215. `ONCE`: an ID for a library's writes](215-once.md)
 - [230. An import that checks itself](230-an-import-that-checks-itself.md)
 - [231. One dead group must not stall a gateway](231-one-dead-group.md)
+- [234. Adapters for three libraries](234-adapters.md)
+- [235. The audit, through the adapters](235-the-audit-through-adapters.md)
 - [237. CI in lanes](237-ci-in-lanes.md)
 - [238. Tests that are not about time](238-tests-that-are-not-about-time.md)
 - [239. The independent check of changed tests](239-the-independent-check.md)
