@@ -206,6 +206,7 @@ Models wrote and checked all of it. An entry describes the code of its time, and
 - [212. No client below level 10](212-no-client-below-level-10.md)
 - [214. A queue is no evidence](214-a-queue-is-no-evidence.md)
 - [215. `ONCE`: an ID for a library's writes](215-once.md)
+- [216. Connections under the simulator](216-connections-under-the-simulator.md)
 - [230. An import that checks itself](230-an-import-that-checks-itself.md)
 - [231. One dead group must not stall a gateway](231-one-dead-group.md)
 - [234. Adapters for three libraries](234-adapters.md)

@@ -1,0 +1,97 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/core/host"
+	"github.com/tallyhoe/verdict/internal/front"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/flow"
+	"github.com/tallyhoe/verdict/internal/model/request"
+)
+
+// This file drives package front as package api does, with made-up sockets and a few of the commands.
+
+// A door is what a process has for its clients. Some pace their connections as a proxy does.
+type door struct {
+	front.Shared
+	p       *process
+	latest  *cluster.Map
+	elected []time.Duration // by group
+	paused  bool            // its process has been seen to stand still
+}
+
+func newDoor(p *process) *door {
+	s := p.n.s
+	d := &door{p: p, latest: new(cluster.Map), elected: make([]time.Duration, len(s.groups))}
+	d.SetUp(front.Options{Clock: d.now, Proxy: s.chance(0.3), Timeout: 12 * timeout, ElectionTimeout: timeout, Orderly: true}, 0)
+	d.Budget.PerConn = pick[int64](s.rand, 8<<10, 64<<10, d.Budget.PerConn)
+	d.Gate.SetUp(pick(s.rand, 16, flow.Trust))
+	d.noteViews()
+	var relay front.Relay
+	if d.Proxy {
+		relay = doorRelay{d}
+	}
+	d.Attach(d, relay)
+	return d
+}
+
+func (d *door) now() time.Duration { return 1 + d.p.n.s.now - d.p.started }
+
+// leaseNow reads the process's clock of leases, also between its turns.
+func (d *door) leaseNow() time.Duration {
+	now := d.p.world.Now
+	return now.Process + d.p.n.s.now - d.p.started - now.Elapsed
+}
+
+func (d *door) alive() bool { return d.p.n.process == d.p }
+
+// noteViews reports whether the process has news of a leader.
+func (d *door) noteViews() (changed bool) {
+	same := func(a, b cluster.Group) bool { return a.Term == b.Term && a.Leader == b.Leader }
+	if slices.EqualFunc(d.latest.Groups, d.p.views, same) {
+		return false
+	}
+	for g, old := range d.latest.Groups {
+		if view := d.p.views[g]; view.Leader != 0 && !same(view, old) {
+			d.elected[g] = d.now()
+		}
+	}
+	d.latest = &cluster.Map{Groups: slices.Clone(d.p.views)}
+	return true
+}
+
+// Map implements [front.Cluster].
+func (d *door) Map() *cluster.Map { return d.latest }
+
+// Submit implements [front.Cluster].
+func (d *door) Submit(reqs []*request.Request) {
+	s := d.p.n.s
+	for _, r := range reqs {
+		s.sent.note(r.Write)
+		for _, part := range r.Parts {
+			s.sent.note(part.Write)
+		}
+		switch {
+		case r.Parts != nil:
+			s.mark("front.sequence")
+		case r.Joined > 0:
+			s.mark("front.bundle")
+		case r.Kind == request.Fate:
+			s.mark("front.fetch")
+		}
+		d.p.n.do(func(h *host.Host) { h.Submit(r) })
+	}
+}
+
+// A doorRelay is the [front.Relay] of a door that paces as a proxy.
+type doorRelay struct{ *door }
+
+func (doorRelay) ElectionTimeout() time.Duration { return timeout }
+
+func (d doorRelay) Unserved(g cluster.GroupID) time.Duration {
+	return d.p.n.s.now - d.p.contactLog.heard[g]
+}
+
+func (d doorRelay) Elected(g cluster.GroupID) time.Duration { return d.now() - d.elected[g] }
