@@ -1,137 +1,112 @@
 // Package proxy serves stock Redis clients beside their gateway, and sees their writes through failovers.
 //
-//	client ─▶ api.Server ─▶ backend ─▶ line ─▶ engine.Client ─ ENCODED ─▶ a node's api.Server
+//	client ─▶ api.Server ─▶ relay.Relay ─▶ engine.Client ─ ENCODED ─▶ a node's api.Server
 //
-// Package api parses, keeps limits and words the replies, as at a node. Package engine routes and retries, as for
-// the Go client. This package adds what neither has: IDs for plain writes, and an order that outlasts retries.
+// Package api parses, keeps limits and words the replies, as at a node. Package relay keeps the order, and package
+// engine routes and retries, as for the Go client. This package joins them, and has their clocks and probes.
 package proxy
 
 import (
-	"sync"
+	"strconv"
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/front/relay"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/lease"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/model/request"
+	"github.com/tallyhoe/verdict/internal/model/value"
 	"github.com/tallyhoe/verdict/internal/network/engine"
+	"github.com/tallyhoe/verdict/internal/network/resp"
 )
 
-// A backend is an [api.Backend] that passes requests on to the nodes. All that it
-// holds belongs to requests that are unfinished, so the Server's limits bound its memory.
+// A backend is an [api.Backend] that passes requests on to the nodes.
 type backend struct {
+	relay    relay.Relay
 	upstream upstream
-	tables   [64]lineTable // by source
 }
 
-// An upstream is the way to the cluster.
-type upstream struct {
-	engine  *engine.Client
-	timeout time.Duration
-	leases  *leases
-	dates   *dates
-	outages *outages
-	counts  *counts
-	rounds  rounds
+func newBackend(up upstream, timeout time.Duration, c *counts) *backend {
+	b := &backend{upstream: up}
+	b.relay = relay.Relay{Upstream: &b.upstream, Dates: readDates(up.Client, timeout), Timeout: timeout, Counts: &c.Counts}
+	return b
 }
 
-// deadline returns when a batch must end, if it begins now and its first command came at that time.
-//
-// A command has one timeout, whatever it waits for in its line. What begins at all gets a grace, lest a healthy group's write end as
-// unknown. That may end a little late, so that a command is served behind one that has timed out.
-func (up *upstream) deadline(came, now time.Duration) time.Duration {
-	due, grace := came+up.timeout, up.grace(now)
-	if now+grace >= came+up.longest() {
-		return now
-	}
-	return max(due, now+grace)
-}
-
-// longest is the most that a command takes, with its grace.
-func (up *upstream) longest() time.Duration { return up.timeout + up.timeout/8 }
-
-// grace is time for a round and its cancellation, and as much again.
-func (up *upstream) grace(now time.Duration) time.Duration {
-	return min(max(4*up.rounds.longest(now), up.timeout/16), up.timeout/2)
-}
+// Submit implements [api.Backend].
+func (b *backend) Submit(reqs []*request.Request) { b.relay.Submit(reqs) }
 
 // Map has no news to give, since a proxy has no tagged connections.
-func (b *backend) Map() (*cluster.Map, <-chan struct{}) { return b.upstream.engine.Map(), nil }
+func (b *backend) Map() (*cluster.Map, <-chan struct{}) { return b.upstream.Map(), nil }
 
 // Unserved implements [front.Relay].
-func (b *backend) Unserved(g cluster.GroupID) time.Duration { return b.upstream.leases.unserved(g) }
+func (b *backend) Unserved(g cluster.GroupID) time.Duration { return b.upstream.Unserved(g) }
 
 // Elected implements [front.Relay].
 func (b *backend) Elected(g cluster.GroupID) time.Duration {
-	return b.upstream.engine.Now() - b.upstream.engine.Elected(g)
+	return b.upstream.Now() - b.upstream.Elected(g)
 }
 
 // ElectionTimeout implements [front.Relay].
-func (b *backend) ElectionTimeout() time.Duration { return b.upstream.engine.ElectionTimeout() }
+func (b *backend) ElectionTimeout() time.Duration { return b.upstream.ElectionTimeout() }
 
-// Submit takes requests of one source. All are in their lines before any is sent, so that they can travel together.
-func (b *backend) Submit(reqs []*request.Request) {
-	up, table := &b.upstream, &b.tables[uint64(reqs[0].Source)%uint64(len(b.tables))]
-	now, begun := up.engine.Now(), make([]*line, 0, 64)
-	var splits []*request.Request
-	table.mu.Lock()
-	for i, whole := range reqs {
-		parts := whole.Parts
-		if parts == nil {
-			parts = reqs[i : i+1]
-		}
-		for _, r := range parts {
-			r.Came = now - r.Waited
-			switch {
-			case r.Kind == request.Withdraw: // leases end a lost client's plain writes, and the timeout all else
-				r.Owner.Finished(r)
-			case r.Kind == request.Read && r.Slot == request.NoSlot && r.Query.HasKeys():
-				splits = append(splits, r)
-			default:
-				begun = table.enter(r, up, begun)
-			}
-		}
-	}
-	table.mu.Unlock()
-	for _, l := range begun {
-		l.begin(now)
-	}
-	for _, r := range splits {
-		b.Submit(split(r, up.engine.Groups()))
-	}
+// An upstream is a [relay.Upstream] of real nodes.
+type upstream struct {
+	*engine.Client
+	leases  *leases
+	outages *outages
 }
 
-// A lineTable holds the lines of some sources. Its mutex also guards their queues.
-type lineTable struct {
-	mu    sync.Mutex
-	lines map[lineKey]*line
-	spare []*line // at most keptLines
+func (up *upstream) Unserved(g cluster.GroupID) time.Duration { return up.leases.unserved(g) }
+
+func (up *upstream) Down(g cluster.GroupID) bool { return up.outages.down(g) }
+
+func (up *upstream) LeaseLeft(l lease.Lease, g cluster.GroupID) time.Duration {
+	return up.leases.left(l, g)
 }
 
-const keptLines = 1024
-
-// A lineKey is a source and a slot in one word, which a map finds faster than two.
-type lineKey int64
-
-func keyOf(source int64, slot int) lineKey { return lineKey(source<<16 | int64(uint16(slot))) }
-
-// enter puts r last in its line. If that is new, it is appended to begun, and the caller must start it.
-// A request that has no order to keep gets a line to itself, which is not in the table.
-func (t *lineTable) enter(r *request.Request, up *upstream, begun []*line) []*line {
-	slot := int(r.Slot)
-	if r.Kind == request.Fate {
-		slot = request.NoSlot
+func (up *upstream) Send(now time.Duration, b *relay.Batch, overdue bool) {
+	var refuse error
+	if overdue {
+		refuse = engine.ErrTimeout
 	}
-	key := keyOf(r.Source, slot)
-	l := t.lines[key]
-	if l == nil {
-		l = t.newLine(up, key, r.Group)
-		begun = append(begun, l)
-		if t.lines == nil {
-			t.lines = map[lineKey]*line{}
+	r, g := b.Request()
+	slot, _ := cluster.SlotRange(g, up.Groups())
+	up.Submit(slot, now, refuse, func(out *engine.Request) {
+		relay.Fill(out, b)
+		out.Data = engine.Job{Body: out.Data.Body[:0], Caller: (*caller)(b)}
+		switch job := &out.Data; r.Kind {
+		case request.Read:
+			job.Words, job.Items = 4, 1
+			job.Body = appendNumber(append(job.Body, "$7\r\nENCODED\r\n$4\r\nREAD\r\n"...), int64(g))
+			job.Body = resp.AppendBulk(job.Body, []byte(r.Query))
+		case request.Write:
+			job.Words, job.Write = 5, r.Write
+			job.Body = appendNumber(append(job.Body, "$7\r\nENCODED\r\n$5\r\nWRITE\r\n"...), int64(g))
+			job.Body = resp.AppendBulk(appendNumber(job.Body, int64(r.ResponseRoom)), []byte(r.Write))
 		}
-		if slot != request.NoSlot {
-			t.lines[key] = l
-		}
+	})
+}
+
+func appendNumber(dst []byte, n int64) []byte {
+	var digits [20]byte
+	return resp.AppendBulk(dst, strconv.AppendInt(digits[:0], n, 10))
+}
+
+// A caller is a batch that waits for the engine.
+type caller relay.Batch
+
+// Finished implements [engine.Caller].
+func (c *caller) Finished(e engine.Report, items []engine.Item) {
+	report := relay.Report{Outcome: e.Outcome, ID: e.ID, Attempts: e.Attempts, Unapplied: e.Unapplied, Cancelled: e.Cancelled, Unexecuted: e.Unexecuted, Trouble: e.Trouble}
+	if e.Rejected() {
+		report.Rejected = e.Err
 	}
-	l.queue = append(l.queue, r)
-	return begun
+	var body []byte
+	if len(items) > 0 {
+		body = items[0].Value
+	}
+	if report.Status == outcome.Committed && !report.ID.IsZero() {
+		report.Result, body = value.CutHead(body)
+	}
+	(*relay.Batch)(c).Finished(report, body)
 }

@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"math/rand/v2"
 	"strconv"
 	"sync/atomic"
 	"time"
@@ -32,15 +33,20 @@ type groupDate struct {
 func readDates(e *engine.Client, timeout time.Duration) *dates {
 	d := &dates{e, timeout, make([]groupDate, e.Groups())}
 	for g := range d.groups {
-		d.refresh(cluster.GroupID(g), e.Now())
+		d.Refresh(cluster.GroupID(g), e.Now())
 	}
 	return d
 }
 
-func (d *dates) known(g cluster.GroupID) bool { return d.groups[g].zero.Load() != 0 }
+// NewID returns an ID for g.
+func (d *dates) NewID(g cluster.GroupID, now settle.Time) outcome.ID {
+	return outcome.NewID(d.At(g, now), rand.Uint64(), rand.Uint64())
+}
 
-// at returns the date for an ID of g that is made now.
-func (d *dates) at(g cluster.GroupID, now settle.Time) int64 {
+func (d *dates) Known(g cluster.GroupID) bool { return d.groups[g].zero.Load() != 0 }
+
+// At returns the date for an ID of g that is made now.
+func (d *dates) At(g cluster.GroupID, now settle.Time) int64 {
 	zero := d.groups[g].zero.Load()
 	if zero == 0 { // it has just been forgotten, or no node would tell it
 		return time.Now().UnixMilli()
@@ -48,19 +54,19 @@ func (d *dates) at(g cluster.GroupID, now settle.Time) int64 {
 	return zero + now.Milliseconds()
 }
 
-// forget is for a date that g has found too old, or ahead.
-func (d *dates) forget(g cluster.GroupID) { d.groups[g].zero.Store(0) }
+// Forget is for a date that g has found too old, or ahead.
+func (d *dates) Forget(g cluster.GroupID) { d.groups[g].zero.Store(0) }
 
-// refresh has g's date read again, unless that was done lately.
-func (d *dates) refresh(g cluster.GroupID, now settle.Time) {
+// Refresh has g's date read again, unless that was done lately.
+func (d *dates) Refresh(g cluster.GroupID, now settle.Time) {
 	asked := d.groups[g].asked.Load()
 	if now-settle.Time(asked) >= dateLife && d.groups[g].asked.CompareAndSwap(asked, int64(now)) {
-		d.read(g, now+d.timeout, func() {})
+		d.Read(g, now+d.timeout, func() {})
 	}
 }
 
-// read asks for g's date, and calls done when that has come, or cannot be had by the deadline.
-func (d *dates) read(g cluster.GroupID, deadline settle.Time, done func()) {
+// Read asks for g's date, and calls done when that has come, or cannot be had by the deadline.
+func (d *dates) Read(g cluster.GroupID, deadline settle.Time, done func()) {
 	slot, _ := cluster.SlotRange(g, len(d.groups))
 	d.engine.Submit(slot, d.engine.Now(), nil, func(out *engine.Request) {
 		body := appendNumber(append(out.Data.Body[:0], "$7\r\nENCODED\r\n$4\r\nDATE\r\n"...), int64(g))

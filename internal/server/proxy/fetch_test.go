@@ -66,10 +66,10 @@ func TestAFetchOutlastsItsFirstDeadlineAtASlowGroup(t *testing.T) {
 		return !r.ID.IsZero()
 	}}
 	b, finished := startBackend(t, node), make(owner, 1)
-	b.upstream.timeout = timeout
+	b.relay.Timeout = timeout
 	for range 30 { // on a busy machine, the engine may take the wait for an outage
 		fetch := request.Fetch(&request.Request{ID: outcome.NewID(node.now(), 1, 1), Outcome: committedWith(100)}, finished)
-		fetch.Waited = b.upstream.longest()
+		fetch.Waited = b.relay.Longest()
 		b.Submit([]*request.Request{fetch})
 		if r := <-finished; len(r.Response) == 100 {
 			return

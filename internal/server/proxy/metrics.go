@@ -5,27 +5,15 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/tallyhoe/verdict/internal/front/relay"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
-	"github.com/tallyhoe/verdict/internal/model/request"
 	"github.com/tallyhoe/verdict/internal/server/api"
 )
 
-// counts tallies the requests that have finished.
+// counts is what a proxy's metrics show.
 type counts struct {
-	writes                  [outcome.Statuses]atomic.Int64
-	reads, refused, retries atomic.Int64
-	groupsDown              atomic.Int64
-}
-
-func (c *counts) add(r *request.Request) {
-	switch {
-	case r.Kind == request.Write:
-		c.writes[r.Outcome.Status].Add(1)
-	case r.Refused:
-		c.refused.Add(1)
-	case r.Kind == request.Read:
-		c.reads.Add(1)
-	}
+	relay.Counts
+	groupsDown atomic.Int64
 }
 
 // metrics is a [prometheus.Collector] of a proxy's own figures.
@@ -44,12 +32,12 @@ func (m metrics) Collect(ch chan<- prometheus.Metric) {
 	const counter, gauge = prometheus.CounterValue, prometheus.GaugeValue
 	for status := outcome.Committed; status < outcome.Statuses; status++ {
 		if status != outcome.Open {
-			put(counter, "writes_total", "Writes answered.", m.counts.writes[status].Load(), prometheus.Labels{"outcome": status.String()})
+			put(counter, "writes_total", "Writes answered.", m.counts.Writes[status].Load(), prometheus.Labels{"outcome": status.String()})
 		}
 	}
-	put(counter, "reads_total", "Reads answered, for each slot or group.", m.counts.reads.Load(), nil)
-	put(counter, "refused_reads_total", "Reads that no node answered.", m.counts.refused.Load(), nil)
-	put(counter, "retries_total", "Times that something was sent to the cluster again.", m.counts.retries.Load(), nil)
+	put(counter, "reads_total", "Reads answered, for each slot or group.", m.counts.Reads.Load(), nil)
+	put(counter, "refused_reads_total", "Reads that no node answered.", m.counts.Refused.Load(), nil)
+	put(counter, "retries_total", "Times that something was sent to the cluster again.", m.counts.Retries.Load(), nil)
 	put(counter, "resendable_writes_total", "Writes without ONCE or REQ, from libraries that resend by default.", m.server.Resendable(), nil)
 	put(gauge, "groups_down", "Groups whose requests are refused at once, since they have long had no leader in reach.", m.counts.groupsDown.Load(), nil)
 	conns, bytes := m.server.Held()

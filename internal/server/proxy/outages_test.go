@@ -22,7 +22,7 @@ func TestASlowGroupIsNotDown(t *testing.T) {
 		return r.Kind == request.Read
 	}})
 	unserved := func(cluster.GroupID) time.Duration { return time.Hour }
-	o := watchOutages(t.Context(), b.upstream.engine, time.Second, unserved, new(counts), slog.New(slog.DiscardHandler))
+	o := watchOutages(t.Context(), b.upstream.Client, time.Second, unserved, new(counts), slog.New(slog.DiscardHandler))
 	for enough := 2 * int32(o.pace().Patience()/o.pace().Wait()); probes.Load() < enough; time.Sleep(time.Millisecond) {
 		if o.down(0) {
 			t.Fatalf("it is down after %d probes", probes.Load())

@@ -33,7 +33,7 @@ func pollWhileBusy(ctx context.Context, loops *reactor.Pool, e *engine.Client, c
 	p := &poller{engine: e}
 	p.task = loops.NewTask(reactor.Work, p.run)
 	defer p.setBusy(loops, false)
-	served := func() int64 { return c.reads.Load() + c.writes[outcome.Committed].Load() }
+	served := func() int64 { return c.Reads.Load() + c.Writes[outcome.Committed].Load() }
 	for before := served(); sleep.For(ctx, judgeEvery); before = served() {
 		p.setBusy(loops, float64(served()-before) >= busyRate*judgeEvery.Seconds())
 	}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/front/relay"
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/model/request"
@@ -13,7 +14,7 @@ import (
 
 // The writes have come before the proxy hears of the leader, and their rounds would take five election timeouts.
 func TestWhatALineCannotCommitInTimeAfterAnElectionIsCancelled(t *testing.T) {
-	const writes = 10 * maxParts
+	const writes = 10 * relay.MaxParts
 	n, finished := &moodyNode{elections: 1, round: 100 * time.Millisecond}, make(owner, writes+3)
 	b, date := startBackend(t, n), n.now()
 	add := func(id int, amount int64) *request.Request {
@@ -62,7 +63,7 @@ func TestWritesWhoseTimeRunsOutInALineThatIsServedGetVerdicts(t *testing.T) {
 	for id := range cap(finished) {
 		w := command.NewTxn(nil, command.ReplySum).With(command.Step{Op: command.Add, Key: []byte("n"), N: 1})
 		reqs = append(reqs, &request.Request{Kind: request.Write, ID: outcome.NewID(n.now(), 0, uint64(id)<<2), Write: w, Owner: finished})
-		reqs[id].Waited = b.upstream.timeout * 17 / 16
+		reqs[id].Waited = b.relay.Timeout * 17 / 16
 	}
 	reqs[0].Waited, reqs[0].Since = 0, 1 // so it travels alone
 	b.Submit(reqs)

@@ -3,32 +3,11 @@ package proxy
 import (
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/model/request"
 	"github.com/tallyhoe/verdict/internal/model/syntax"
 )
-
-func TestNoBatchBeginsWithoutTimeForARoundAndItsCancellation(t *testing.T) {
-	const timeout, round, came = 2500 * time.Millisecond, 300 * time.Millisecond, time.Minute
-	up := upstream{timeout: timeout}
-	for now := came; now < came+2*timeout; now += 50 * time.Millisecond {
-		up.rounds.note(now-round, now)
-		left := up.deadline(came, now) - now
-		if left > 0 && (left < 2*round || now+left > came+timeout*9/8) || left <= 0 && now < came+timeout/2 {
-			t.Errorf("a batch that begins after %v has %v left", now-came, left)
-		}
-	}
-}
-
-func TestReadsInTheGeneralFormShareABatch(t *testing.T) {
-	q, _ := syntax.Named([]byte("hlen")).Query(nil, [][]byte{nil, []byte("h")})
-	reads := slices.Repeat([]*request.Request{{Kind: request.Read, Query: q}}, 100)
-	if n := together(reads, maxParts); n != len(reads) {
-		t.Errorf("the batch has %d of %d", n, len(reads))
-	}
-}
 
 // An entry has room for fewer scripts than a batch, so each full sequence ends early.
 func TestAPipelineOfShortScriptsTakesFewRounds(t *testing.T) {

@@ -213,7 +213,7 @@ func startBackend(t *testing.T, n *moodyNode) *backend {
 		t.Fatal(err)
 	}
 	t.Cleanup(e.Close)
-	return &backend{upstream: upstream{engine: e, timeout: time.Minute, dates: readDates(e, time.Minute), counts: new(counts)}}
+	return newBackend(upstream{Client: e}, time.Minute, new(counts))
 }
 
 // The node answers no question about a part until it has them all, as if there were time for only one round.
@@ -225,7 +225,7 @@ func TestTheWritesOfALostTranscriptAreRecalledInOneRound(t *testing.T) {
 		reqs = append(reqs, &request.Request{Kind: request.Write, Write: w, Owner: finished})
 	}
 	b := startBackend(t, &moodyNode{forgets: true, gathers: len(reqs)})
-	b.upstream.timeout = 15 * time.Second
+	b.relay.Timeout = 15 * time.Second
 	b.Submit(reqs)
 	for i := range reqs {
 		if r := <-finished; r.Outcome.Status != outcome.Committed || r.Outcome.Result.N != int64(i+1) {

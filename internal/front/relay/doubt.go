@@ -1,36 +1,35 @@
-package proxy
+package relay
 
 import (
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/lease"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/model/request"
-	"github.com/tallyhoe/verdict/internal/network/engine"
 )
 
 // Only a proxy that is cut off may say unknown. If its time runs out while a group that serves has the write, as
 // on a slow disk, it goes on asking for the verdict. See journal/bugs/K38-the-proxy-said-unknown-without-a-cut.md.
 
 // isOnlySlow reports whether the batch's write has timed out in doubt, though its group serves.
-func (b *batch) isOnlySlow(report engine.Report) bool {
-	inDoubt := report.Status == outcome.Unknown && !report.Unexecuted && !report.Rejected()
-	return inDoubt && isWrite(b.request) && b.line.purge == nil && report.Trouble == outcome.Overloaded && b.up.leases.unserved(b.group) < lease.Bound/2
+func (b *Batch) isOnlySlow(report Report) bool {
+	inDoubt := report.Status == outcome.Unknown && !report.Unexecuted && report.Rejected == nil
+	return inDoubt && isWrite(b.request) && b.line.purge == nil && report.Trouble == outcome.Overloaded && b.up.Unserved(b.group) < lease.Bound/2
 }
 
 // askOn cancels the write that has been sent under id. That loses to it, if the leader has begun it.
-func (b *batch) askOn(id outcome.ID) {
-	w, now := b.request, b.up.engine.Now()
+func (b *Batch) askOn(id outcome.ID) {
+	w, now := b.request, b.up.Now()
 	cancellation := &request.Request{Kind: request.Write, ID: id, Write: w.Write, Since: w.Since, ResponseRoom: w.ResponseRoom}
 	if w.Write.Kind() != command.Void {
 		cancellation.Write = w.Write.Cancellation()
 	}
-	b.deadline = now + b.up.timeout/2
+	b.deadline = now + b.up.Timeout/2
 	b.send(now, cancellation, b.then)
 }
 
 // ofTheWrite makes the report on that cancellation one on the write, of which an earlier attempt is open.
-func ofTheWrite(report engine.Report) engine.Report {
-	report.Err, report.Unexecuted, report.Unapplied, report.Cancelled = nil, false, false, true
+func ofTheWrite(report Report) Report {
+	report.Rejected, report.Unexecuted, report.Unapplied, report.Cancelled = nil, false, false, true
 	report.Attempts++
 	return report
 }

@@ -1,4 +1,4 @@
-package proxy
+package relay
 
 import (
 	"slices"
@@ -9,7 +9,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/request"
 )
 
-// A line is one connection's unfinished requests for one slot. The engine retries each request by
+// A line is one connection's unfinished requests for one slot. Package settle retries each request by
 // itself, so two that overlap may change places. A line therefore has one batch out at a time,
 // and what comes meanwhile forms the next.
 //
@@ -21,7 +21,7 @@ type line struct {
 	key   lineKey
 	queue []*request.Request
 	first [1]*request.Request // the queue's memory, for most lines
-	batch batch
+	batch Batch
 
 	most int // requests in the next batch
 
@@ -32,14 +32,14 @@ type line struct {
 }
 
 // newLine returns a line that is not in the table yet. The lock is held.
-func (t *lineTable) newLine(up *upstream, key lineKey, g cluster.GroupID) (l *line) {
+func (t *lineTable) newLine(up *Relay, key lineKey, g cluster.GroupID) (l *line) {
 	if last := len(t.spare) - 1; last >= 0 {
 		l, t.spare = t.spare[last], t.spare[:last]
 	} else {
 		l = new(line)
 	}
-	l.table, l.key, l.most, l.queue = t, key, maxParts, l.first[:0]
-	l.batch = batch{up: up, line: l, group: g}
+	l.table, l.key, l.most, l.queue = t, key, MaxParts, l.first[:0]
+	l.batch = Batch{up: up, line: l, group: g}
 	l.batch.reqs = l.batch.first[:0]
 	return l
 }
@@ -70,11 +70,11 @@ func (l *line) sendNext(now time.Duration) {
 
 	b.deadline = b.up.deadline(b.reqs[0].Came, now)
 	if l.purge != nil { // it leaves no write in doubt, so it needs no grace
-		b.deadline = b.reqs[0].Came + b.up.longest()
+		b.deadline = b.reqs[0].Came + b.up.Longest()
 	}
 	if isFetch(b.reqs[0]) {
 		b.deadline = b.up.fetchDeadline(b.reqs[0].Came, now)
-		b.send(now, b.reqs[0], (*batch).endFetch)
+		b.send(now, b.reqs[0], (*Batch).endFetch)
 		return
 	}
 	if i := slices.IndexFunc(b.reqs, l.overdueAt(now)); i == 0 {
@@ -99,24 +99,24 @@ func (l *line) done(n int) {
 		purge.endPiece()
 		return
 	}
-	now := l.batch.up.engine.Now()
+	now := l.batch.up.Now()
 	switch {
 	case n >= len(l.batch.reqs):
-		l.most = min(2*l.most, maxParts)
+		l.most = min(2*l.most, MaxParts)
 	case n > 1 && isWrite(l.queue[0]):
-		l.most = min(2*n, maxParts)
+		l.most = min(2*n, MaxParts)
 	default:
 		l.most = 1
 	}
 	l.sendNext(now)
 }
 
-// skipFromWrite hands the first write in the queue, and all behind it, back to the Server, which will
+// skipFromWrite hands the first write in the queue, and all behind it, back to the pipeline, which will
 // submit them again in their turn. The batch has only reads, so they are the rest of a sequence.
 func (l *line) skipFromWrite() {
 	var skipped []*request.Request
 	l.table.mu.Lock()
-	sent := len(l.batch.reqs) // some of those are the Server's again
+	sent := len(l.batch.reqs) // some of those are the pipeline's again
 	if i := slices.IndexFunc(l.queue[sent:], isWrite); i >= 0 {
 		l.queue, skipped = slices.Clip(l.queue[:sent+i]), l.queue[sent+i:]
 	}
@@ -131,7 +131,7 @@ func isWrite(r *request.Request) bool { return r.Kind == request.Write }
 
 // The limits of a batch of several requests.
 const (
-	maxParts      = 1024
+	MaxParts      = 1024
 	maxWriteBytes = 1 << 20
 	maxQueryBytes = command.MaxSteps // so they have no more keys than one query may
 )

@@ -1,4 +1,4 @@
-package proxy
+package relay
 
 import (
 	"slices"
@@ -10,7 +10,6 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/request"
 	"github.com/tallyhoe/verdict/internal/model/syntax"
 	"github.com/tallyhoe/verdict/internal/model/value"
-	"github.com/tallyhoe/verdict/internal/network/engine"
 )
 
 // joinReads returns one read for the keys of several: first those whose values are wanted, and then
@@ -48,7 +47,7 @@ func countKeys(q command.Query) (values, facts int) {
 }
 
 // endReads shares out the answer to [joinReads].
-func (b *batch) endReads(report engine.Report, items []byte) {
+func (b *Batch) endReads(report Report, items []byte) {
 	served := report.Status == outcome.Committed
 	if served && len(items) == 0 { // together they are too large
 		b.line.done(0)
@@ -83,7 +82,7 @@ func joinEvaluated(reads []*request.Request) *request.Request {
 
 // endEvaluated shares out the answer to that, which may cover only the first reads. If there
 // is none, as below the level of [syntax.Joined], the first read goes alone and gets its own answer.
-func (b *batch) endEvaluated(report engine.Report, items []byte) {
+func (b *Batch) endEvaluated(report Report, items []byte) {
 	var reply value.Value
 	if report.Status == outcome.Committed && len(items) > 0 {
 		reply = syntax.Joined.Reply(items)

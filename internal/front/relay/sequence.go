@@ -1,4 +1,4 @@
-package proxy
+package relay
 
 import (
 	"cmp"
@@ -7,14 +7,13 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/model/request"
-	"github.com/tallyhoe/verdict/internal/network/engine"
 )
 
-// To the engine a sequence is one write, which takes effect at most once. This file answers its parts.
+// To package settle a sequence is one write, which takes effect at most once. This file answers its parts.
 
-func (b *batch) endSequence(report engine.Report, transcript []byte) {
+func (b *Batch) endSequence(report Report, transcript []byte) {
 	switch {
-	case report.Status == outcome.NotApplied && report.Reason < outcome.Cancelled && b.reqs[0].FailFast && !report.Rejected():
+	case report.Status == outcome.NotApplied && report.Reason < outcome.Cancelled && b.reqs[0].FailFast && report.Rejected == nil:
 		b.endAll(report, report.Outcome) // that was the one attempt of each
 	case report.Status == outcome.NotApplied || report.Status == outcome.Ahead && report.Unapplied:
 		// That is no answer for a part: it has a lease of its own, or an ID that others may have sent.
@@ -22,9 +21,9 @@ func (b *batch) endSequence(report engine.Report, transcript []byte) {
 	case report.Status != outcome.Committed:
 		b.endAll(report, outcome.Outcome{Status: outcome.Unknown})
 	case len(transcript) == 0 && report.Result.N > 0: // as in the answer to FATE, which has little room
-		now := b.up.engine.Now()
+		now := b.up.Now()
 		b.sequence, b.deadline = report.Outcome, max(b.deadline, now+b.up.grace(now))
-		b.send(b.up.engine.Now(), lookUp(report.ID, request.Sequence(b.reqs).ResponseRoom), (*batch).answerParts)
+		b.send(b.up.Now(), lookUp(report.ID, request.Sequence(b.reqs).ResponseRoom), (*Batch).answerParts)
 	default:
 		b.sequence = report.Outcome
 		b.answerParts(report, transcript)
@@ -38,20 +37,20 @@ func lookUp(id outcome.ID, room int32) *request.Request {
 }
 
 // endAll gives one outcome to the parts of a sequence that has not committed, or is not known to have.
-func (b *batch) endAll(sequence engine.Report, o outcome.Outcome) {
+func (b *Batch) endAll(sequence Report, o outcome.Outcome) {
 	for i, part := range b.reqs {
 		if part.Kind == request.Read {
 			b.finishRead(part, false)
 			continue
 		}
 		id := cmp.Or(part.ID, command.PartID(sequence.ID, i))
-		b.finishWrite(part, engine.Report{ID: id, Outcome: o, Trouble: sequence.Trouble}, nil)
+		b.finishWrite(part, Report{ID: id, Outcome: o, Trouble: sequence.Trouble}, nil)
 	}
 	b.line.done(len(b.reqs))
 }
 
 // answerParts finishes the parts that a sequence has performed. Without a transcript, it recalls them.
-func (b *batch) answerParts(report engine.Report, transcript []byte) {
+func (b *Batch) answerParts(report Report, transcript []byte) {
 	performed, rest := b.reqs[:b.sequence.Result.N], command.Transcript(transcript)
 	for i, part := range performed {
 		if part.Kind == request.Write {
@@ -78,8 +77,8 @@ func (b *batch) answerParts(report engine.Report, transcript []byte) {
 
 // recall finishes the parts whose answers were lost with their transcript. The table of outcomes has the writes'. Those are
 // all asked for at once, since a round for each would outlast the timeout. A read that was made again could show a later write, so it is refused.
-func (b *batch) recall(sequence outcome.ID, parts []*request.Request) {
-	reports := make([]engine.Report, len(parts))
+func (b *Batch) recall(sequence outcome.ID, parts []*request.Request) {
+	reports := make([]Report, len(parts))
 	var left atomic.Int32
 	left.Store(1) // for this function
 	answered := func() {
@@ -95,15 +94,15 @@ func (b *batch) recall(sequence outcome.ID, parts []*request.Request) {
 		}
 		b.line.done(len(parts))
 	}
-	now := b.up.engine.Now()
+	now := b.up.Now()
 	for i, part := range parts {
 		if !isWrite(part) {
 			continue
 		}
 		left.Add(1)
-		question := &batch{up: b.up, line: new(line), group: b.group, deadline: b.up.deadline(parts[0].Came, now)}
-		var end step = func(_ *batch, report engine.Report, _ []byte) {
-			report.Err, report.Unexecuted = nil, false // they are not about the write
+		question := &Batch{up: b.up, line: new(line), group: b.group, deadline: b.up.deadline(parts[0].Came, now)}
+		var end step = func(_ *Batch, report Report, _ []byte) {
+			report.Rejected, report.Unexecuted = nil, false // they are not about the write
 			reports[i] = report
 			answered()
 		}
@@ -118,12 +117,12 @@ func (b *batch) recall(sequence outcome.ID, parts []*request.Request) {
 // confirm returns the step after a lookUp of a client's ID. Only the write itself can show that what has
 // committed is not another command. It is not sent before that is known, since it could then run out of its turn.
 func confirm(write *request.Request, then step) step {
-	return func(b *batch, report engine.Report, body []byte) {
+	return func(b *Batch, report Report, body []byte) {
 		if report.Status != outcome.Committed {
 			then(b, report, body)
 			return
 		}
-		now := b.up.engine.Now()
+		now := b.up.Now()
 		b.deadline = max(b.deadline, now+b.up.grace(now))
 		b.send(now, &request.Request{Kind: request.Write, ID: write.ID, Write: write.Write}, then)
 	}

@@ -1,10 +1,8 @@
-package proxy
+package relay
 
 import (
 	"cmp"
-	"math/rand/v2"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
@@ -12,151 +10,131 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/lease"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/model/request"
-	"github.com/tallyhoe/verdict/internal/model/value"
-	"github.com/tallyhoe/verdict/internal/network/engine"
-	"github.com/tallyhoe/verdict/internal/network/resp"
 	"github.com/tallyhoe/verdict/internal/settle"
 )
 
-// A batch is requests of one line that travel as one: a single request, reads as one query, or a sequence.
-type batch struct {
-	up       *upstream
+// A Batch is requests of one line that travel as one: a single request, reads as one query, or a sequence.
+type Batch struct {
+	up       *Relay
 	line     *line
 	group    cluster.GroupID
 	reqs     []*request.Request
 	first    [1]*request.Request // their memory, for most batches
-	deadline time.Duration       // by the engine's clock
+	deadline time.Duration       // by the Upstream's clock
 	sent     time.Duration       // likewise
 
 	lease    lease.Lease
 	named    bool // its client has chosen the ID that it is sent under
 	then     step
-	request  *request.Request // that the engine has
+	request  *request.Request // that package settle has
 	askingOn bool             // it is a cancellation, since the write that it stands for has timed out
 	sequence outcome.Outcome  // while its transcript is being fetched
 }
 
-// A step takes what became of a request to the engine. The body is its items, response or transcript, and is only lent.
-type step func(b *batch, report engine.Report, body []byte)
+// A step takes what became of a request to package settle. The body is its items, response or transcript, and is only lent.
+type step func(b *Batch, report Report, body []byte)
 
 // start sends the batch, once it has a date for any ID that it needs.
-func (b *batch) start(now time.Duration) {
-	switch dates := b.up.dates; {
+func (b *Batch) start(now time.Duration) {
+	switch dates := b.up.Dates; {
 	case !b.needsID():
-	case !dates.known(b.group):
-		dates.read(b.group, b.deadline, func() { b.sendAll(b.up.engine.Now()) })
+	case !dates.Known(b.group):
+		dates.Read(b.group, b.deadline, func() { b.sendAll(b.up.Now()) })
 		return
 	default:
-		dates.refresh(b.group, now)
+		dates.Refresh(b.group, now)
 	}
 	b.sendAll(now)
 }
 
-func (b *batch) needsID() bool {
+func (b *Batch) needsID() bool {
 	return slices.ContainsFunc(b.reqs, isWrite) && (len(b.reqs) > 1 || b.reqs[0].ID.IsZero())
 }
 
-func (b *batch) sendAll(now time.Duration) {
+func (b *Batch) sendAll(now time.Duration) {
 	switch {
 	case len(b.reqs) == 1 && b.mayBeAhead(now):
-		b.send(now, &request.Request{Kind: request.Fate, ID: b.reqs[0].ID}, (*batch).sendUnlessAhead)
+		b.send(now, &request.Request{Kind: request.Fate, ID: b.reqs[0].ID}, (*Batch).sendUnlessAhead)
 	case len(b.reqs) == 1:
-		b.send(now, b.payload()[0], (*batch).endSingle)
+		b.send(now, b.payload()[0], (*Batch).endSingle)
 	case slices.ContainsFunc(b.reqs, isWrite):
 		sequence := request.Sequence(b.payload())
 		sequence.FailFast, sequence.Term = b.reqs[0].FailFast, b.reqs[0].Term
-		b.send(now, sequence, (*batch).endSequence)
+		b.send(now, sequence, (*Batch).endSequence)
 	case slices.ContainsFunc(b.reqs, isEvaluated):
-		b.send(now, joinEvaluated(b.reqs), (*batch).endEvaluated)
+		b.send(now, joinEvaluated(b.reqs), (*Batch).endEvaluated)
 	default:
-		b.send(now, joinReads(b.reqs), (*batch).endReads)
+		b.send(now, joinReads(b.reqs), (*Batch).endReads)
 	}
 }
 
 // mayBeAhead reports whether a single write has an ID that its group could find too new.
-func (b *batch) mayBeAhead(now time.Duration) bool {
+func (b *Batch) mayBeAhead(now time.Duration) bool {
 	const lead = 30_000 // milliseconds: half of what a group allows
 	r := b.reqs[0]
-	return r.Kind == request.Write && !r.ID.IsZero() && r.ID.Time() > b.up.dates.at(b.group, now)+lead
+	return r.Kind == request.Write && !r.ID.IsZero() && r.ID.Time() > b.up.Dates.At(b.group, now)+lead
 }
 
 // sendUnlessAhead takes the answer to a question about such an ID. Unlike a write, that leaves no copy in a silent node.
-func (b *batch) sendUnlessAhead(report engine.Report, _ []byte) {
+func (b *Batch) sendUnlessAhead(report Report, _ []byte) {
 	if report.Status == outcome.Ahead {
 		report.Unapplied = true
 		b.endSingle(report, nil)
 		return
 	}
-	b.send(b.up.engine.Now(), b.payload()[0], (*batch).endSingle)
+	b.send(b.up.Now(), b.payload()[0], (*Batch).endSingle)
 }
 
-// send gives r to the engine. A write without an ID gets a new one, which r has only once it is finished.
-func (b *batch) send(now time.Duration, r *request.Request, then step) {
+// send gives r to package settle. A write without an ID gets a new one, which r has only once it is finished.
+func (b *Batch) send(now time.Duration, r *request.Request, then step) {
 	b.lease, b.named, b.then, b.sent = r.Lease, !r.ID.IsZero(), then, now
 	b.request = r
-	e := b.up.engine
-	var refuse error
-	if now >= b.deadline {
-		refuse = engine.ErrTimeout
-	}
-	slot, _ := cluster.SlotRange(b.group, e.Groups())
-	e.Submit(slot, now, refuse, func(out *engine.Request) {
-		out.ID, out.Term, out.Since, out.Deadline = r.ID, r.Term, r.Since, b.deadline
-		out.Data = engine.Job{Body: out.Data.Body[:0], Caller: b}
-		switch job := &out.Data; r.Kind {
-		case request.Fate:
-			out.Kind = settle.Fate
-		case request.Read:
-			out.Kind, job.Words, job.Items = settle.Read, 4, 1
-			job.Body = appendNumber(append(job.Body, "$7\r\nENCODED\r\n$4\r\nREAD\r\n"...), int64(b.group))
-			job.Body = resp.AppendBulk(job.Body, []byte(r.Query))
-		case request.Write:
-			out.Kind, job.Words, job.Write = settle.Write, 5, r.Write
-			job.Body = appendNumber(append(job.Body, "$7\r\nENCODED\r\n$5\r\nWRITE\r\n"...), int64(b.group))
-			job.Body = resp.AppendBulk(appendNumber(job.Body, int64(r.ResponseRoom)), []byte(r.Write))
-			// Only an ID that is fresh is ever called not applied without a replica's word.
-			out.Fresh, out.Once = r.ID.IsZero() || r.FailFast, r.FailFast
-			if r.ID.IsZero() {
-				out.ID = outcome.NewID(b.up.dates.at(b.group, now), rand.Uint64(), rand.Uint64())
-			}
-			if r.Lease.Held() {
-				out.Lease = b
-			}
-		}
-	})
+	b.up.Send(now, b, now >= b.deadline)
 }
 
-func appendNumber(dst []byte, n int64) []byte {
-	var digits [20]byte
-	return resp.AppendBulk(dst, strconv.AppendInt(digits[:0], n, 10))
+// Request returns what is to be sent, and to which group.
+func (b *Batch) Request() (*request.Request, cluster.GroupID) { return b.request, b.group }
+
+// Fill sets all of out for b, except its Data.
+func Fill[T any](out *settle.Request[T], b *Batch) {
+	r := b.request
+	out.ID, out.Term, out.Since, out.Deadline = r.ID, r.Term, r.Since, b.deadline
+	switch r.Kind {
+	case request.Fate:
+		out.Kind = settle.Fate
+	case request.Read:
+		out.Kind = settle.Read
+	case request.Write:
+		// Only an ID that is fresh is ever called not applied without a replica's word.
+		out.Kind, out.Fresh, out.Once = settle.Write, r.ID.IsZero() || r.FailFast, r.FailFast
+		if r.ID.IsZero() {
+			out.ID = b.up.Dates.NewID(b.group, b.sent)
+		}
+		if r.Lease.Held() {
+			out.Lease = b
+		}
+	}
 }
 
 // Left implements [settle.Lease].
 //
 // A node voids a write that waits there until its lease has ended. The proxy then takes another ID, but it cannot for ONCE.
 // So such a write is allowed the time that rounds have lately taken, lest a mere queue refuse it.
-func (b *batch) Left() time.Duration {
-	left := b.up.leases.left(b.lease, b.group)
+func (b *Batch) Left() time.Duration {
+	left := b.up.LeaseLeft(b.lease, b.group)
 	if left > 0 && b.named {
-		left += min(2*b.up.rounds.longest(b.up.engine.Now()), b.up.timeout/2)
+		left += min(2*b.up.rounds.longest(b.up.Now()), b.up.Timeout/2)
 	}
 	return left
 }
 
-// Finished implements [engine.Caller].
-func (b *batch) Finished(report engine.Report, items []engine.Item) {
-	var body []byte
-	if len(items) > 0 {
-		body = items[0].Value
-	}
-	if report.Status == outcome.Committed && !report.ID.IsZero() {
-		report.Result, body = value.CutHead(body)
-	}
+// Finished takes what became of the batch. The body is its items, response or transcript, and is only lent.
+func (b *Batch) Finished(report Report, body []byte) {
 	if report.Status == outcome.Committed {
-		b.up.rounds.note(b.sent, b.up.engine.Now())
+		b.up.rounds.note(b.sent, b.up.Now())
 	}
 	if report.Attempts > 1 {
-		b.up.counts.retries.Add(int64(report.Attempts - 1))
+		b.up.Counts.Retries.Add(int64(report.Attempts - 1))
 	}
 	if b.askingOn {
 		report = ofTheWrite(report)
@@ -167,16 +145,16 @@ func (b *batch) Finished(report engine.Report, items []engine.Item) {
 		return
 	}
 	if (report.Status == outcome.Expired || report.Status == outcome.Ahead) && b.needsID() {
-		b.up.dates.forget(b.group)
+		b.up.Dates.Forget(b.group)
 	}
 	b.line.served = report.Status == outcome.Committed || report.Reason == outcome.Cancelled || report.Trouble == outcome.Overloaded
 	if report.Cancelled && report.Status == outcome.NotApplied {
-		b.line.cutoff = b.up.engine.Now()
+		b.line.cutoff = b.up.Now()
 	}
 	b.then(b, report, body)
 }
 
-func (b *batch) endSingle(report engine.Report, body []byte) {
+func (b *Batch) endSingle(report Report, body []byte) {
 	r, committed := b.reqs[0], report.Status == outcome.Committed
 	switch {
 	case r.Kind == request.Read:
@@ -192,7 +170,7 @@ func (b *batch) endSingle(report engine.Report, body []byte) {
 }
 
 // finishRead gives r its items, which come in pieces, unless they are over its limit.
-func (b *batch) finishRead(r *request.Request, served bool, pieces ...command.Items) {
+func (b *Batch) finishRead(r *request.Request, served bool, pieces ...command.Items) {
 	size := 0
 	for _, piece := range pieces {
 		size += len(piece)
@@ -203,14 +181,14 @@ func (b *batch) finishRead(r *request.Request, served bool, pieces ...command.It
 			r.Items = append(r.Items, piece...)
 		}
 	}
-	if served && len(r.Items) == 0 { // the Server will make it again, with more room
+	if served && len(r.Items) == 0 { // the pipeline will make it again, with more room
 		b.line.skipFromWrite()
 	}
 	b.finish(r)
 }
 
 // finishWrite finishes a write or a question.
-func (b *batch) finishWrite(r *request.Request, report engine.Report, response []byte) {
+func (b *Batch) finishWrite(r *request.Request, report Report, response []byte) {
 	// A node's error, IDAHEAD too, speaks for one attempt. So it is the answer only if no other is open.
 	o, alone := report.Outcome, report.Unapplied || !r.ID.IsZero() && !r.FailFast && report.Attempts <= 1
 	switch {
@@ -218,12 +196,12 @@ func (b *batch) finishWrite(r *request.Request, report engine.Report, response [
 		o = outcome.Outcome{Status: outcome.Unknown, Reason: report.Trouble}
 	case o.Status == outcome.NotApplied:
 		o.Reason = cmp.Or(o.Reason, refusalFor(report.Trouble))
-		r.Late = o.Reason <= outcome.Cancelled && r.Lease.Held() && b.up.leases.left(r.Lease, b.group) == 0
+		r.Late = o.Reason <= outcome.Cancelled && r.Lease.Held() && b.up.LeaseLeft(r.Lease, b.group) == 0
 	case o.Result.BodySize() > 0 && len(response) <= int(r.ResponseRoom):
 		r.Response = slices.Clone(response)
 	}
-	if report.Rejected() && alone {
-		r.Rejected = report.Err
+	if report.Rejected != nil && alone {
+		r.Rejected = report.Rejected
 	} else if o.Status == outcome.Unknown && o.Reason != outcome.CutOff && (report.Unexecuted || b.line.purge != nil) {
 		r.Rejected, o = unsent(o.Reason), outcome.Refusal(o.Reason)
 	}
@@ -245,10 +223,10 @@ func (e unsent) Error() string {
 	return "NOTREADY " + outcome.Reason(e).String() + ": this command was not executed; send it again, with the same ID"
 }
 
-func (b *batch) finish(r *request.Request) {
-	if r.LacksResponse() { // the Server may not look at r until a slow client has taken the replies before it
-		r.Waited = b.up.engine.Now() - r.Came
+func (b *Batch) finish(r *request.Request) {
+	if r.LacksResponse() { // the pipeline may not look at r until a slow client has taken the replies before it
+		r.Waited = b.up.Now() - r.Came
 	}
-	b.up.counts.add(r)
+	b.up.Counts.add(r)
 	r.Owner.Finished(r)
 }

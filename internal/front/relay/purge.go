@@ -1,4 +1,4 @@
-package proxy
+package relay
 
 import (
 	"slices"
@@ -22,7 +22,7 @@ type purge struct {
 
 // purgeDue begins a purge if that is due, and reports whether it did. The table's lock is held, and if so it releases that.
 func (l *line) purgeDue(now time.Duration) bool {
-	if l.purge != nil || !canBePurged(l.queue[0]) || l.batch.up.engine.Level().Old() { // its nodes would refuse a purge
+	if l.purge != nil || !canBePurged(l.queue[0]) || l.batch.up.Level().Old() { // its nodes would refuse a purge
 		return false
 	}
 	n := max(l.caughtAndDue(now), l.outOfTime(now))
@@ -32,7 +32,7 @@ func (l *line) purgeDue(now time.Duration) bool {
 	p := &purge{line: l, n: n}
 	var pieces []*line
 	for rest := l.queue[:n]; len(rest) > 0; {
-		reqs := rest[:together(rest, maxParts)]
+		reqs := rest[:together(rest, MaxParts)]
 		piece := l.table.newLine(l.batch.up, keyOf(reqs[0].Source, request.NoSlot), l.batch.group)
 		piece.queue, piece.purge = slices.Clone(reqs), p
 		pieces, rest = append(pieces, piece), rest[len(reqs):]
@@ -49,11 +49,11 @@ func (l *line) purgeDue(now time.Duration) bool {
 // than are left, and there is no time for both a further round and the purge. It goes by the line's last round.
 func (l *line) caughtAndDue(now time.Duration) (n int) {
 	b := &l.batch
-	elected := b.up.engine.Elected(b.group)
+	elected := b.up.Elected(b.group)
 	if first := l.queue[0]; first.Came >= elected || first.Plain() && !isScript(first.Write) { // whose client has asked for no verdict
 		return 0
 	}
-	timeout, round := max(b.up.engine.ElectionTimeout(), shortestTimeout), now-max(b.sent, elected)
+	timeout, round := max(b.up.ElectionTimeout(), ShortestTimeout), now-max(b.sent, elected)
 	left := elected + timeout*7/4 - now // the news of the election has taken a while too
 	overdue := isWrite(l.queue[0]) && scriptIsOverdue(l.queue[0].Write, now-elected, timeout)
 	if !overdue && (b.sent == 0 || now-elected < timeout*3/4 || 2*round < left) {
@@ -73,7 +73,7 @@ func (l *line) outOfTime(now time.Duration) int {
 	if !l.served || came >= l.cutoff && up.deadline(came, now) > now {
 		return 0
 	}
-	return l.purgeable(max(l.cutoff, now+2*up.grace(now)-up.longest()))
+	return l.purgeable(max(l.cutoff, now+2*up.grace(now)-up.Longest()))
 }
 
 // purgeable returns how many writes at the front came before that time, and can be cancelled.
@@ -96,7 +96,7 @@ func (p *purge) endPiece() {
 }
 
 // payload returns what to send for the batch's requests.
-func (b *batch) payload() []*request.Request {
+func (b *Batch) payload() []*request.Request {
 	if b.line.purge == nil {
 		return b.reqs
 	}

@@ -1,4 +1,4 @@
-package proxy
+package relay
 
 import (
 	"time"
@@ -7,16 +7,15 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/model/request"
 	"github.com/tallyhoe/verdict/internal/model/syntax"
-	"github.com/tallyhoe/verdict/internal/network/engine"
 )
 
-// shortestTimeout stands in for a shorter election timeout, which makes no round quicker.
-const shortestTimeout = 200 * time.Millisecond
+// ShortestTimeout stands in for a shorter election timeout, which makes no round quicker.
+const ShortestTimeout = 200 * time.Millisecond
 
 // overdueAt returns a test for the writes that are owed their answer before another round would give it. They are not sent.
 func (l *line) overdueAt(now time.Duration) func(*request.Request) bool {
-	e := l.batch.up.engine
-	timeout, elected := max(e.ElectionTimeout(), shortestTimeout), e.Elected(l.batch.group)
+	e := l.batch.up
+	timeout, elected := max(e.ElectionTimeout(), ShortestTimeout), e.Elected(l.batch.group)
 	return func(r *request.Request) bool {
 		switch {
 		case !isWrite(r) || l.purge != nil:
@@ -45,17 +44,17 @@ func isFetch(r *request.Request) bool { return r.Kind == request.Fate && r.Lacks
 
 // fetchDeadline returns when a fetch must end, if its write came at that time. Unlike a command, it
 // is tried however late it is, since its client cannot send the write again for the reply.
-func (up *upstream) fetchDeadline(came, now time.Duration) time.Duration {
-	return max(came+up.longest(), now+up.timeout/16)
+func (up *Relay) fetchDeadline(came, now time.Duration) time.Duration {
+	return max(came+up.Longest(), now+up.Timeout/16)
 }
 
 // endFetch gives up only in an outage. If the group is merely slow, a late reply is better than a lost one, so it gets a whole timeout.
-func (b *batch) endFetch(report engine.Report, body []byte) {
+func (b *Batch) endFetch(report Report, body []byte) {
 	if report.Status != outcome.Unknown || report.Trouble != outcome.Overloaded {
 		b.endSingle(report, body)
 		return
 	}
-	now := b.up.engine.Now()
-	b.deadline = now + b.up.timeout
-	b.send(now, b.reqs[0], (*batch).endSingle)
+	now := b.up.Now()
+	b.deadline = now + b.up.Timeout
+	b.send(now, b.reqs[0], (*Batch).endSingle)
 }

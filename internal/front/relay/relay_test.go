@@ -1,0 +1,86 @@
+package relay
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/lab/mark"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
+	"github.com/tallyhoe/verdict/internal/model/request"
+	"github.com/tallyhoe/verdict/internal/model/syntax"
+	"github.com/tallyhoe/verdict/internal/model/value"
+)
+
+func TestNoBatchBeginsWithoutTimeForARoundAndItsCancellation(t *testing.T) {
+	const timeout, round, came = 2500 * time.Millisecond, 300 * time.Millisecond, time.Minute
+	up := Relay{Timeout: timeout}
+	for now := came; now < came+2*timeout; now += 50 * time.Millisecond {
+		up.rounds.note(now-round, now)
+		left := up.deadline(came, now) - now
+		if left > 0 && (left < 2*round || now+left > came+timeout*9/8) || left <= 0 && now < came+timeout/2 {
+			t.Errorf("a batch that begins after %v has %v left", now-came, left)
+		}
+	}
+}
+
+func TestReadsInTheGeneralFormShareABatch(t *testing.T) {
+	q, _ := syntax.Named([]byte("hlen")).Query(nil, [][]byte{nil, []byte("h")})
+	reads := slices.Repeat([]*request.Request{{Kind: request.Read, Query: q}}, 100)
+	if n := together(reads, MaxParts); n != len(reads) {
+		t.Errorf("the batch has %d of %d", n, len(reads))
+	}
+}
+
+// A slowGroup is an Upstream that lets so many batches time out, and then commits each.
+type slowGroup struct {
+	Upstream
+	now     time.Duration
+	misses  int
+	trouble outcome.Reason
+}
+
+func (u *slowGroup) Now() time.Duration                   { return u.now }
+func (*slowGroup) Down(cluster.GroupID) bool              { return false }
+func (*slowGroup) Unserved(cluster.GroupID) time.Duration { return 0 }
+
+func (u *slowGroup) Send(_ time.Duration, b *Batch, _ bool) {
+	u.misses--
+	if u.misses < 0 {
+		b.Finished(Report{Outcome: b.request.Outcome}, nil)
+		return
+	}
+	u.now = b.deadline
+	b.Finished(Report{Outcome: outcome.Outcome{Status: outcome.Unknown}, Trouble: u.trouble}, nil)
+}
+
+type nobody struct{}
+
+func (nobody) Finished(*request.Request) {}
+
+// fetchLate fetches the response of a write that has used all its time.
+func fetchLate(u *slowGroup) (*request.Request, *Relay) {
+	up := &Relay{Upstream: u, Timeout: time.Second, Counts: new(Counts)}
+	write := request.Request{Outcome: outcome.Outcome{Status: outcome.Committed, Result: value.Head{Kind: value.Array, N: 2000}}}
+	fetch := request.Fetch(&write, nobody{})
+	fetch.Waited = up.Longest()
+	up.Submit([]*request.Request{fetch})
+	return fetch, up
+}
+
+func TestAFetchThatTimesOutAtASlowGroupIsMadeAgain(t *testing.T) {
+	for _, trouble := range []outcome.Reason{outcome.Overloaded, outcome.CutOff} {
+		if r, _ := fetchLate(&slowGroup{misses: 1, trouble: trouble}); (r.Outcome.Status == outcome.Committed) != (trouble == outcome.Overloaded) {
+			t.Errorf("after %v, got %v", trouble, r.Outcome)
+		}
+	}
+}
+
+func TestAFetchAtASlowGroupEndsWithinItsWritesTimeout(t *testing.T) {
+	marked := mark.OpenBug(t, "edge-8", "after its write's time was up")
+	u := &slowGroup{misses: 100, trouble: outcome.Overloaded}
+	if _, up := fetchLate(u); u.now > up.Timeout/2 {
+		marked.Errorf("the fetch ended %v after its write's time was up", u.now)
+	}
+}
