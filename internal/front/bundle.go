@@ -132,7 +132,7 @@ func (p *Pipeline) beginBundle(k *Call, cmd *syntax.Command) {
 	if k.overcommitted > 0 {
 		p.endOvercommit(k)
 	}
-	b := p.env.pools.bundles.get()
+	b := p.env.pools.bundles.get(p.env.Orderly)
 	b.query = append(b.query[:0], k.Request().Query...)
 	b.members = append(b.members[:0], member{k.tag, cmd, int32(k.Values), int32(k.Reserve), int32(len(b.query))})
 	k.bundle, k.form = b, bundleForm
@@ -148,7 +148,7 @@ func (k *Call) closeBundle() {
 	}
 	r.Query.SetLimit(k.Reserve)
 	class := answerClass(k.Reserve)
-	b.answer = k.pipeline.env.pools.answers[class].get()
+	b.answer = k.pipeline.env.pools.answers[class].get(k.pipeline.env.Orderly)
 	if *b.answer == nil {
 		*b.answer = make(command.Items, 0, MinGuess<<class)
 	}

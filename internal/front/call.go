@@ -151,7 +151,7 @@ const MaxPooled = 2 << 10
 // NewCall returns a call whose command and answer should take about size bytes.
 func (p *Pipeline) NewCall(size int, f Form) *Call {
 	class := min(bits.Len(uint(size>>10)), len(p.env.pools.calls)-1)
-	k := p.env.pools.calls[class].get()
+	k := p.env.pools.calls[class].get(p.env.Orderly)
 	if class == 0 {
 		k = p.exchange(k)
 	} else if !p.Account.budget.Within(ForSpeed) {
@@ -174,7 +174,7 @@ const upcomingCost = 2 * (CallCost + MaxPooled)
 func (p *Pipeline) exchange(k *Call) *Call {
 	u := &p.upcoming
 	if u[0] == nil {
-		*u = upcoming{p.env.pools.calls[0].get(), p.env.pools.calls[0].get()}
+		*u = upcoming{p.env.pools.calls[0].get(p.env.Orderly), p.env.pools.calls[0].get(p.env.Orderly)}
 		p.Account.Aside += upcomingCost
 	}
 	first := u[0]

@@ -42,7 +42,7 @@ func (o *Output) spare() int {
 func (p *Pipeline) buffer() []byte {
 	o, a := &p.Out, &p.Account
 	if o.buf == nil {
-		o.buf = p.env.pools.outputs.get()
+		o.buf = p.env.pools.outputs.get(p.env.Orderly)
 		if cap(*o.buf) > smallAnswer && !a.Fits(cap(*o.buf), ForSpeed) {
 			*o.buf = nil
 		}

@@ -24,16 +24,17 @@ type pool[T any] struct {
 	stack    []*T
 }
 
-func (p *pool[T]) get() *T {
-	if last := len(p.stack) - 1; last >= 0 {
-		v := p.stack[last]
-		p.stack = p.stack[:last]
-		return v
+func (p *pool[T]) get(orderly bool) (v *T) {
+	switch last := len(p.stack) - 1; {
+	case !orderly: // even this would make the runtime keep a simulation's memory
+		v, _ = p.anyOrder.Get().(*T)
+	case last >= 0:
+		v, p.stack = p.stack[last], p.stack[:last]
 	}
-	if v, ok := p.anyOrder.Get().(*T); ok {
-		return v
+	if v == nil {
+		v = new(T)
 	}
-	return new(T)
+	return v
 }
 
 func (p *pool[T]) put(v *T, orderly bool) {

@@ -87,6 +87,9 @@ func (c *call) denies(truth outcome.Outcome) bool {
 // attempt to account for it: one that fits its term and was not called dead.
 func (s *sim) auditLog() {
 	accounted := map[outcome.ID]bool{}
+	for _, id := range s.streamed {
+		accounted[id] = true
+	}
 	for _, c := range s.calls {
 		truth, refused := s.groups[c.Group].outcomes[c.ID], c.Outcome.Status == outcome.NotApplied
 		if refused && c.denies(truth) {

@@ -24,7 +24,8 @@ type call struct {
 	whole    *request.Request // that it was last a part of
 	part     int
 
-	sender sender // if it is a plain write
+	sender  sender        // if it is a plain write
+	expires time.Duration // if a proxy has passed its lease on
 
 	inner  bool // it is a library's, and no part of the history
 	unsent bool // there was no connection to be had

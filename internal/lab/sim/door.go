@@ -13,27 +13,28 @@ import (
 
 // This file drives package front as package api does, with made-up sockets and a few of the commands.
 
-// A door is what a process has for its clients. Some pace their connections as a proxy does.
+// A door is what a process has for its clients. Some are those of a proxy on its machine.
 type door struct {
 	front.Shared
-	p       *process
-	latest  *cluster.Map
-	elected []time.Duration // by group
-	paused  bool            // its process has been seen to stand still
+	p      *process
+	latest *cluster.Map
+	proxy  *proxy // or nil
+	paused bool   // its process has been seen to stand still
 }
 
 func newDoor(p *process) *door {
 	s := p.n.s
-	d := &door{p: p, latest: new(cluster.Map), elected: make([]time.Duration, len(s.groups))}
-	d.SetUp(front.Options{Clock: d.now, Proxy: s.chance(0.3), Timeout: 12 * timeout, ElectionTimeout: timeout, Orderly: true}, 0)
+	d := &door{p: p, latest: new(cluster.Map)}
+	d.SetUp(front.Options{Clock: d.now, Proxy: s.chance(0.4), Timeout: 12 * timeout, ElectionTimeout: timeout, Orderly: true}, 0)
 	d.Budget.PerConn = pick[int64](s.rand, 8<<10, 64<<10, d.Budget.PerConn)
 	d.Gate.SetUp(pick(s.rand, 16, flow.Trust))
 	d.noteViews()
-	var relay front.Relay
 	if d.Proxy {
-		relay = doorRelay{d}
+		d.proxy = newProxy(d)
+		d.Attach(d, proxyNews{d.proxy})
+	} else {
+		d.Attach(d, nil)
 	}
-	d.Attach(d, relay)
 	return d
 }
 
@@ -52,11 +53,6 @@ func (d *door) noteViews() (changed bool) {
 	same := func(a, b cluster.Group) bool { return a.Term == b.Term && a.Leader == b.Leader }
 	if slices.EqualFunc(d.latest.Groups, d.p.views, same) {
 		return false
-	}
-	for g, old := range d.latest.Groups {
-		if view := d.p.views[g]; view.Leader != 0 && !same(view, old) {
-			d.elected[g] = d.now()
-		}
 	}
 	d.latest = &cluster.Map{Groups: slices.Clone(d.p.views)}
 	return true
@@ -81,17 +77,11 @@ func (d *door) Submit(reqs []*request.Request) {
 		case r.Kind == request.Fate:
 			s.mark("front.fetch")
 		}
-		d.p.n.do(func(h *host.Host) { h.Submit(r) })
+		if d.proxy == nil {
+			d.p.n.do(func(h *host.Host) { h.Submit(r) })
+		}
+	}
+	if d.proxy != nil {
+		d.proxy.relay.Submit(reqs)
 	}
 }
-
-// A doorRelay is the [front.Relay] of a door that paces as a proxy.
-type doorRelay struct{ *door }
-
-func (doorRelay) ElectionTimeout() time.Duration { return timeout }
-
-func (d doorRelay) Unserved(g cluster.GroupID) time.Duration {
-	return d.p.n.s.now - d.p.contactLog.heard[g]
-}
-
-func (d doorRelay) Elected(g cluster.GroupID) time.Duration { return d.now() - d.elected[g] }

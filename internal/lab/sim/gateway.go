@@ -14,6 +14,7 @@ type gateway struct {
 	outboxes  map[cluster.NodeID]*settle.Outbox
 	monitor   *settle.Monitor
 	links     [maxNodes + 1]clientLink
+	proxies   bool // it is a proxy's
 	polling   bool
 }
 

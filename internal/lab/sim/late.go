@@ -36,10 +36,13 @@ func (s *sim) anyStay() time.Duration { return pick(s.rand, 0, 0, 1+s.upTo(4*tim
 
 // giveLease is for a call that has just reached p's socket.
 func (c *call) giveLease(p *process) {
+	now := p.world.Now.Process + p.n.s.now - p.started - p.world.Now.Elapsed
+	if c.expires != 0 {
+		c.Lease = lease.Lease{Sent: now + min(c.expires-p.n.s.now-lease.Bound, 0), Client: unseen{}}
+	}
 	if c.form == history.Plain && c.attempts() && c.Write.Kind() != command.Change {
 		c.sender.origin, c.sender.arrived = p, p.n.s.now
-		sinceTurn := p.n.s.now - p.started - p.world.Now.Elapsed
-		c.Lease = lease.Lease{Sent: p.world.Now.Process + sinceTurn, Client: &c.sender}
+		c.Lease = lease.Lease{Sent: now, Client: &c.sender}
 	}
 }
 
@@ -155,7 +158,7 @@ func (e appendTimes) noteEntry(at message.EntryID, entry machine.Entry) {
 // auditLeases checks that no copy of a plain write has entered a log after a long gap, or long after a hang-up.
 func (s *sim) auditLeases() {
 	for _, c := range s.calls {
-		if !c.Lease.Held() {
+		if c.sender.origin == nil {
 			continue
 		}
 		e, d := s.groups[c.Group].appendTimes, &c.sender.origin.contactLog

@@ -54,7 +54,7 @@ func (pt *port) sim() *sim { return pt.door.p.n.s }
 func (pt *port) tick() {
 	if !pt.ended {
 		pt.Wake()
-		pt.sim().after(front.RecheckEvery, pt.tick)
+		pt.sim().after(lease.Beat, pt.tick)
 	}
 }
 
@@ -93,6 +93,9 @@ func (pt *port) turn() {
 	}
 	if d.noteViews() {
 		d.Adopt(d.latest)
+	}
+	if d.proxy != nil {
+		d.proxy.beat()
 	}
 	pt.resume()
 	pt.advance()

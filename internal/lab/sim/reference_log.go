@@ -273,6 +273,9 @@ func (c *referenceLog) performed(sequence outcome.ID, w command.Write) {
 				c.s.fail("at-most-once", "%v is decided a second time, after %+v", id, first)
 			}
 			c.outcomes[id] = o
+			if o.Result.BodySize() > 0 {
+				c.bodies[id] = bytes.Clone(c.state.Response(o))
+			}
 		}
 	}
 }

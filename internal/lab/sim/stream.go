@@ -115,7 +115,9 @@ func (b *batch) write(s *sim, words ...string) []string {
 	if b.prefix == "" {
 		return words
 	}
-	return append([]string{b.prefix, s.newID(0).String()}, words...)
+	id := s.newID(0)
+	s.streamed = append(s.streamed, id)
+	return append([]string{b.prefix, id.String()}, words...)
 }
 
 // A stream is a client's end of a connection, on which it sends one copy of its batch.

@@ -172,7 +172,7 @@ func (c *connections) judgeOrder(st *stream, logs map[string]string) {
 // judgeHangUp checks that no plain write has entered a log long after its only client hung up.
 func (c *connections) judgeHangUp(b *batch) {
 	st := b.streams[0]
-	if !st.gaveUp || b.prefix == "REQ" || len(b.streams) > 1 {
+	if !st.gaveUp || b.prefix == "REQ" || len(b.streams) > 1 || b.prefix == "ONCE" && st.port.door.Proxy { // which allows it more
 		return
 	}
 	for _, w := range st.writes {
