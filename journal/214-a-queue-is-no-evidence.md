@@ -93,4 +93,5 @@ Dating it from the accept gave 0, but a connection can wait in the queue through
 | TestInputThatComesWithAHandshakeHasTheDateOfItsLastRead | It checks the one date that is left. |
 | TestAWriteWaitsInAQueueThoughItsClientHasFilledTheWindow | It has lost its mark, and has five tries like its neighbour. TestAReaderThatWaitsFindsAHangUpBehindAFullWindow guards the other side. |
 | The three tests of pipelines that are written before they are read | They accept no refusal under the race detector. |
+| TestEveryPieceOfAPipelineIsTimedFromWhenItCame | Its last `REQ` may get any refusal that says it did not run. On a starved machine it got `NOTREADY overloaded`. |
 | TestTwoProxiesShareAnID, and the helper `isLate` | They expect `late` for `no-leader`. |

@@ -32,3 +32,45 @@ Each key is a log of its client's tokens, so the judge needs only the replies an
 | `at-most-once`, `not-applied` | A token is in its log as often as its copies' replies allow. That is once with an ID, and once for the resend of a slow pipeline. |
 | `late-write` | No plain write enters a log long after its client has hung up. |
 | `account` | Nothing stays charged. |
+
+The proxy's line is in `front/relay`, which asks an `Upstream` for the time and for sends. A simulated proxy runs it over one of the simulator's libraries. Its clock is true, and it takes the news of a dead group from the simulator.
+
+## What it found
+
+Nothing in the product, in 1,000 seeds with 334,837 calls, which take 21 s. So 18 bugs were planted. The 12 that five seeds catch are in `TestPlantedBugs`.
+
+| Planted bug | Caught in seeds |
+|---|--:|
+| A proxy sends a slot's writes side by side | 8 in 8 |
+| A read passes a write on its slot | 8 in 10 |
+| A write passes a truncated read: at a node, at a proxy | 7 in 10, 5 in 24 |
+| A fetched response stays charged | 6 in 16 |
+| `ONCE` drops its ID | 5 in 18 |
+| A skipped part counts as answered | 5 in 24 |
+| A round does not wait for the last | 5 in 25 |
+| A connection without credit is refused | 6 in 26 |
+| A resend is not recognised | 5 in 164 |
+| A copy does not wait for news of the first client | 5 in 175 |
+| `ONCE` calls a write in doubt not applied | 5 in 347 |
+| `ONCE` has no lease | 2 in 1,500 |
+| A proxy sends a sequence in doubt again | 2 in 1,500 |
+| A proxy takes a client's ID for fresh | 2 in 1,500 |
+| A proxy passes on no lease | 1 in 1,500 |
+| A copy that pauses is taken for a new pipeline | 1 in 1,500 |
+| A refused write stays in the window | 0 in 1,500 |
+
+The last six show where the script is weak: it seldom has a fault just as a client hangs up, or as a sequence is under way.
+
+## What failed
+
+A simulated server at first still touched its `sync.Pool`. The runtime keeps a list of all pools, so each kept its whole simulation alive until a later collection. Runs of planted bugs, which collect seldom, grew to 60 and 76 GB.
+
+## What is left
+
+- The handlers of commands, `MULTI` and `WATCH`, and the decision to look ahead are still in `api`, and the dating of input in `arrival`.
+- The proxy's engine, its probes of dead groups and its dates are still in `proxy`.
+- A request still has several deadlines.
+
+## Tests
+
+The tests of the pipeline's and the line's insides have moved with their code. TestAFetchThatTimesOutAtASlowGroupIsMadeAgain and TestAFetchAtASlowGroupEndsWithinItsWritesTimeout now have a made-up `Upstream`. The simulator's audit of the log leaves the IDs of these connections to their own judge.

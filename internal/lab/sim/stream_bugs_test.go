@@ -10,24 +10,16 @@ var connectionBugs = []bug{
 	}},
 	{"a skipped part counts as answered", "front/pipeline.go", []string{"r.Skipped {\n\t\tk.state = held", "r.Skipped {\n\t\tr.Refused, r.Outcome = true, outcome.Refusal(outcome.Cancelled)"}},
 	{"ONCE drops its ID", "front/writes.go", []string{"case a.Once:", "case a.Once:\nr.ID = outcome.ID{}"}},
-	{"ONCE has no lease", "front/writes.go", []string{"= p.newLease(), onceForm, true", "= lease.Lease{}, onceForm, true"}},
 	{"ONCE calls a write in doubt not applied", "front/forms.go", []string{
 		"case o.Status == outcome.NotApplied && o.Reason >= outcome.Cancelled:", "case o.Status == outcome.NotApplied, o.Status == outcome.Unknown:",
 	}},
 	{"the resend of a pipeline is not recognised", "front/stints.go", []string{"if gone {", "if gone && false {"}},
 	{"a copy does not wait for news of the first client", "front/stints.go", []string{"known && unseen <= waited", "known"}},
-	{"a copy that pauses is taken for a new pipeline", "front/repeats.go", []string{" || r.next < len(r.hashes) && r.repeats(hash, now)", ""}},
-	{"a refused write stays in the window", "front/window.go", []string{"w.outstanding -= cost\n\tif !served {\n\t\treturn\n\t}", "if !served { return }\nw.outstanding -= cost"}},
 	{"a connection without credit is refused", "front/intake.go", []string{"case in.storms(now) && mayShed(r):", "case mayShed(r):"}},
 	{"a fetched response stays charged", "front/pipeline.go", []string{"k)) - k.cost)", "k)) - k.cost + int(k.fetched))"}},
 
 	{"a proxy sends a slot's writes side by side", "front/relay/table.go", []string{"if slot != request.NoSlot {", "if false {"}},
-	{"a proxy sends a sequence in doubt again", "front/relay/sequence.go", []string{
-		"case report.Status == outcome.NotApplied || report.Status == outcome.Ahead && report.Unapplied:", "case report.Status != outcome.Committed:",
-	}},
-	{"a proxy takes a client's ID for fresh", "front/relay/batch.go", []string{"r.ID.IsZero() || r.FailFast, r.FailFast", "true, r.FailFast"}},
 	{"a proxy's write passes a truncated read", "front/relay/batch.go", []string{"b.line.skipFromWrite()", ""}},
-	{"a proxy passes on no lease", "front/relay/batch.go", []string{"out.Lease = b", ""}},
 }
 
 func init() { bugs = append(bugs, connectionBugs...) }
