@@ -91,8 +91,6 @@ elseif step == 'close' then
   if call('DEL', open) == 1 and call('EXISTS', order) == 1 then call('SETRANGE', order, 0, ARGV[3]) end
   -- Parts that were sold and then deleted look void to a gateway that has stalled meanwhile.
   if ARGV[3] == 'void' and call('GETRANGE', order, 0, 3) ~= 'void' then return 'pending' end
-  -- Parts that were sold and then deleted look void to a gateway that has stalled meanwhile.
-  if ARGV[3] == 'void' and call('GETRANGE', order, 0, 3) ~= 'void' then return 'pending' end
   return ARGV[4] or ARGV[3]
 end
 

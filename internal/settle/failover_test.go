@@ -1,6 +1,7 @@
 package settle
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -79,5 +80,21 @@ func TestAResumedWriteThatStaysOpenAfterAnElectionIsCancelled(t *testing.T) {
 	s.Leader(s.now, 2, 4, 2)
 	if s.wait(3 * electionTimeout / 2); s.count("n2 CANCEL a") != 1 {
 		t.Error("it was not cancelled")
+	}
+}
+
+// The proxy's client takes its write for sent, wherever that waits.
+func TestAProxyEndsAWriteThatWaitsUnsentAfterAnElection(t *testing.T) {
+	s := newCancellingStory(t)
+	s.cfg.Prompt = true
+	for range narrowCredit {
+		s.submit('a', resumed)
+	}
+	s.narrow()
+	s.submit('b', settled)
+	s.wait(resolution)
+	s.Leader(s.now, 1, 4, 1)
+	if s.waitBehindOthers(3 * electionTimeout / 2); !slices.Contains(s.lines, "b is not-applied overloaded") {
+		t.Errorf("%q", s.withoutLocates())
 	}
 }
