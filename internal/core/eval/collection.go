@@ -182,6 +182,7 @@ func (t *Tx) putRow(p effect.Part, m Member) (added, ok bool) {
 }
 
 func (t *Tx) removeRow(p effect.Part, name []byte) (had bool) {
+	t.charge(keptWork * len(name)) // which may be long, and have come from a range
 	t.holdName = p.AppendKey(t.holdName[:0], name)
 	return t.changeRow(effect.Effect{Kind: effect.Delete, Key: t.holdName})
 }

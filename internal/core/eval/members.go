@@ -136,9 +136,13 @@ func (ms Members) RemoveRange(from, to int) {
 		c.t.setEnding(c.id, c.t.Stopwatch())
 		c.id, c.packed, c.size, c.changed = 0, c.packed[:0], 0, true
 	case c.t.mayChange(to - from):
-		for _, m := range slices.Collect(ms.Range(from, to)) {
-			ms.Remove(m.Name)
-		}
+		ms.removeEach(slices.Collect(ms.Range(from, to)))
+	}
+}
+
+func (ms Members) removeEach(members []Member) {
+	for i := 0; i < len(members) && !ms.c.t.stopped(); i++ {
+		ms.Remove(members[i].Name)
 	}
 }
 

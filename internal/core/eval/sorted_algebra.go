@@ -81,7 +81,7 @@ func combine(form combination) function {
 			return failure(err)
 		}
 		members := c.members(t)
-		if c.counts {
+		if c.counts || t.stopped() {
 			return value.Int(int64(len(members)))
 		}
 		slices.SortFunc(members, func(a, b Member) int { return cmp.Or(cmp.Compare(a.Order, b.Order), bytes.Compare(a.Name, b.Name)) })
@@ -142,9 +142,9 @@ func (c *combination) members(t *Tx) (members []Member) {
 	}
 	first := c.inputs[0]
 	for m := range first.Range(0, first.Len()) {
+		t.charge(keptWork * len(m.Name) * len(c.inputs))
 		score, wanted := first.score(m), true
 		for i := 1; i < len(c.inputs) && wanted && !t.stopped(); i++ {
-			t.charge(len(m.Name))
 			other, ok := c.inputs[i].Get(m.Name)
 			wanted = ok == (c.op == intersection)
 			if ok {
@@ -154,7 +154,7 @@ func (c *combination) members(t *Tx) (members []Member) {
 		if wanted {
 			members = append(members, Member{Name: m.Name, Order: orderOf(score)})
 		}
-		if c.limit > 0 && int64(len(members)) == c.limit {
+		if t.stopped() || c.limit > 0 && int64(len(members)) == c.limit {
 			break
 		}
 	}

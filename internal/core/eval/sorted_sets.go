@@ -182,9 +182,7 @@ func (c *Collection) pop(count int64, backward bool, kind value.Kind, show showe
 	if s.len() == c.Len() {
 		c.RemoveRange(s.from, s.to)
 	} else if c.t.mayChange(s.len()) {
-		for _, m := range members {
-			c.Remove(m.Name)
-		}
+		c.removeEach(members)
 	}
 	return c.t.list(kind, slices.Values(members), show)
 }

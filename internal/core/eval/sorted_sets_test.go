@@ -41,6 +41,14 @@ func TestLimitsOfSortedSets(t *testing.T) {
 	}
 }
 
+func TestLongNamesInARangeCountAsWork(t *testing.T) {
+	g := newGroup()
+	for i := range 80 {
+		g.expect(t, fmt.Sprint("ZADD z 0 ", strings.Repeat("n", command.MaxValue/2), i, " -> :1"))
+	}
+	g.expect(t, "ZREMRANGEBYRANK z 1 -1 -> -ERR too much work…", "ZINTERCARD 1 z -> -ERR too much work…", "ZREMRANGEBYRANK z 1 9 -> :9")
+}
+
 // Each step is a transaction that first moves the best member to the front, and puts another back that it has removed.
 func TestAScanFindsEachMemberWhateverItsScoreBecomes(t *testing.T) {
 	g := newGroup()
