@@ -1,7 +1,7 @@
 # 240. Collections: hidden rows, and one counted tree
 
 Of 34 public ticketing programs, 2 get by on strings. The others keep stock in hashes, queues in sorted sets, and orders in streams.
-This entry has the base on which those types are built, and hashes as its first family. [Entry 241](241-checking-collections.md) has the checks.
+This entry has the base on which those types are built, and hashes as its first family. [Sorted sets](243-sorted-sets.md) are the second. [Entry 241](241-checking-collections.md) has the checks.
 
 ## Where members live
 
@@ -43,6 +43,31 @@ A packed hash keeps the order of insertion, as Redis does. A collection is never
 **Rows are left out of the creations** that date an absent key. Otherwise filling a hash would fail the `TXN`s that test the version of other, absent keys.
 
 **An estimate must not crash the leader.** A forecast that has given up goes on evaluating, on heads and rows that may not match. So every decoder takes any bytes, and a range ends where its rows do.
+
+## What it costs
+
+`BenchmarkOneOfAMillion`: a leader decides entries of 100 writes, and applies them ten late. Names and values have 16 bytes. Three runs side by side on a very busy machine, so only the ratios mean much. Valkey 9.1's memory is its `used_memory`.
+
+| | Decision and apply, µs | Times a `SET` | Bytes each | Valkey |
+|---|--:|--:|--:|--:|
+| `SET`, existing; new | 2.7–2.8; 3.8–4.6 | | 78 | |
+| `HSET`, existing; new | 3.3–3.4; 6.1–6.5 | 1.2; 1.6 | 129 | 67 |
+| `HDEL` | 6.6–7.2 | 2.4 | | |
+| `HSET` among a million hashes of five fields | 5.9–6.2 | 2.1 | 126 a hash | 135 |
+| `ZADD`, existing; new | 6.2–7.6; 8.1–8.4 | 2.7; 2.0 | 108 | 81 |
+| `ZPOPMIN` | 15.3–17.9 | **5.8** | | |
+
+The ratios are of medians, and against a new key only for a new member. `ZRANK` among 100,000 took 1.2 µs, and `HGETALL` of as many 48 ms: about 0.4 times the prototype's time for each member.
+
+The bars were three times a `SET`, and twice Valkey's memory. Two cases miss them.
+
+- **`ZPOPMIN`.** Two thirds of its time is the decision, in which each pop enters the tree of pending changes and leaves it again.
+- **Short members of collections that are just too large to pack.** Valkey packs a hash of up to 512 fields, so 200 short ones take 18 B each there. Here they take about 105, by arithmetic. A row pays 24 B of header, 16 of prefix, 8 of index and about 35 of tree.
+
+Strings were meant to pay nothing. In `BenchmarkSale`, five pairs of runs on two busy cores, the core took 4 to 15% longer in four pairs of each form, and about as long or less in the fifth.
+The guess is cache misses, since each of 64 groups has its own evaluator. So a write of strings no longer touches the changes of rows. [Entry 244](244-what-strings-pay.md) has the whole sale.
+
+A model that tested hashes found that `MATCH *` and 100 bytes, on a name of a megabyte, took up to 1.2 s. A pattern was charged a twentieth of its cost. It now pays for what follows its first `*`, which alone is tried again.
 
 ## How the other types fit
 

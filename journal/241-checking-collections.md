@@ -8,6 +8,7 @@ So package `family` has, for each type, forms to draw commands from, and a model
 | `TestMembersHaveTheOrderAndRanksOfAPlainModel` | sorted slices | The base alone: ranks, ranges, parts, long names and undo, through a forecast 20 entries ahead; then a snapshot, other groups, and the sweep |
 | `TestCollectionsReplyAsValkeyDoes` | Valkey 9 | Pipelines, transactions and scripts in both versions of RESP, with mistakes; a node and the proxy; kills, and a restore to other groups |
 | `TestCollectionsAreForecastAndSaved` | a replica that evaluates every write whole | Sequences, scripts that fail, shortages, and deltas taken under writes |
+| `TestCollectionsFollowTheirModelWhileLeadersDie` | the model | Six clients that resend under their IDs, on real nodes whose leaders are killed |
 | The simulator's script `collections` | the model | Faults, resends, `CANCEL`, expiry, and the limits on outcomes |
 
 The checker replays writes by position, as for pools, and the two now share that code. Expiry is the hard part: a client cannot know on which side of a deadline its write fell.
@@ -22,8 +23,9 @@ and a `RENAME` that ends the rows (7 of 72). The second is the same on every rep
 
 - The first comparison with Valkey failed on `HSCAN key 0`. The form was meant to have the bad cursor `x`, which is also the generator's word for a float.
 - The first run of the simulator failed on every long reply: a history keeps a digest of any value over 24 bytes.
+- The comparison once left Valkey in RESP3 while a new connection to Verdict spoke RESP2.
 
-Neither was a bug of the product.
+None was a bug of the product.
 
 ## Tests that changed
 

@@ -10,6 +10,26 @@ Without a forecast, it counts each general write as a megabyte, and so has 16 un
 
 `TestALeaderFollowsReadsThatAreEvaluated` failed before the change: 33 of 200 parts were performed.
 
+## The proxy
+
+The proxy had the same cliff for another reason: it sent each such read alone, since only compact reads could be joined. Between writes they now go in the sequence.
+
+| For reads alone | |
+|---|---|
+| Side by side | A resent one could show an older state than the read before it. Argued. |
+| A sequence without writes | It costs an entry, and needs the role `writer`. Argued. |
+| **One read whose arguments are queries** | Chosen: `syntax.Joined`. It stops after a megabyte of answers, and the proxy sends the rest again. |
+
+One node, one connection, pipelines of 500 on one key, two busy cores, one run; thousands a second:
+
+| | `GET` | `HGET` | `HSET`, `HGET` |
+|---|--:|--:|--:|
+| At the node | 616 | 385 | 89 |
+| Proxy, before | 327 | 15 | 1.0 |
+| Proxy, after | 531 | 292 | 68 |
+
+`GET` was not changed, so its column shows the noise. Before `finalize`, nodes refuse a joined read, and the proxy falls back to single ones.
+
 ## The other places where a leader gives up
 
 By reading, each has the same cliff until the leader has applied what it had proposed, which takes one round.

@@ -25,8 +25,6 @@ type draft struct {
 	heldChanges []heldChange     // in the order of the effects
 	heldByPool  map[uint64]int64 // their sums
 
-	rows kv.RowChanges // by the effects, each tagged with its place among them
-
 	states []state
 	index  map[string]int
 
@@ -39,6 +37,9 @@ type draft struct {
 	read    bool
 	readKey []byte
 	readAs  kv.Key
+
+	// The changes of the effects, each tagged with its place among them. They come last, since a write of strings never touches them.
+	rows kv.RowChanges
 }
 
 type state struct {
@@ -62,6 +63,9 @@ const maxUnindexed = 16
 const maxReusedEffects = 1 << 10
 
 func (d *draft) reset(view kv.View) {
+	if d.changes > 0 {
+		d.rows.Undo(0)
+	}
 	clear(d.states)
 	d.states, d.index, d.searched, d.creations, d.created = d.states[:0], nil, 0, nil, nil
 	if cap(d.effects) > maxReusedEffects {
@@ -70,7 +74,6 @@ func (d *draft) reset(view kv.View) {
 	d.view, d.effects, d.taken, d.read = view, d.effects[:0], 0, false
 	d.heldChanges, d.meter, d.abridged, d.grew = d.heldChanges[:0], meter{}, false, false
 	clear(d.heldByPool)
-	d.rows.Undo(0)
 }
 
 func (d *draft) add(e effect.Effect) {

@@ -136,7 +136,7 @@ func TestLimitsOfHashes(t *testing.T) {
 	g.expect(t, "HGETALL wide -> -ERR reply too large…", "HMGET wide 0 1 2 3 -> -ERR reply too large…", "HSTRLEN wide 4 -> :1048576",
 		"HSET wide ok 1 5 v"+largest+" -> -ERR value too large…", "HSET wide "+name+" "+name+" -> -ERR value too large…", "HLEN wide -> :5",
 		"HSET wide "+name+" 1 -> :1", "HINCRBY wide "+name+" 1 -> :2", "HEXISTS wide "+name+"n -> :0",
-		"HSCAN wide 0 COUNT 99 MATCH *"+name[:9000]+"x -> -ERR too much work…")
+		"HSCAN wide 0 COUNT 99 MATCH *"+name[:100]+"x -> -ERR too much work…")
 }
 
 func TestAFullGroupLetsHashesShrink(t *testing.T) {

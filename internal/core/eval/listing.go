@@ -1,6 +1,7 @@
 package eval
 
 import (
+	"bytes"
 	"cmp"
 	"iter"
 	"math"
@@ -96,8 +97,9 @@ func scanOf(of effect.Type, show shower) function {
 			return failure(err)
 		}
 		var body []byte
+		_, retried, _ := bytes.Cut(pattern, []byte("*"))
 		next := c.Scan(cursor, int(min(count, maxScanCount)), func(m Member) (roomy bool) {
-			t.charge(patternWork * len(pattern) * len(m.Name))
+			t.charge(patternWork * (len(pattern) + len(retried)*len(m.Name)))
 			if t.mayReply(len(body)) && (pattern == nil || syntax.Match(pattern, m.Name)) {
 				body = show(body, m)
 			}

@@ -19,7 +19,7 @@ const (
 
 	packedWork  = 32      // a member in a head that is opened
 	changeWork  = 8 << 10 // a row that changes, besides its effect
-	patternWork = 8       // a byte of a pattern, against a byte of a name
+	patternWork = 64      // a byte of a pattern after its first *, against a byte of a name
 	searchReads = 4       // a search by order or by rank counts as so many members that are read
 
 	maxChanged = 20_000  // rows, by one write: more than a command can name
