@@ -66,6 +66,30 @@ func TestAHealthyClusterRefusesNothingOfASlowPipeline(t *testing.T) {
 	}
 }
 
+// The pause is longer than the time from the election to the pipeline, and the later scripts wait through it for their turn.
+func TestAPauseDoesNotDateAPipelineBeforeTheElection(t *testing.T) {
+	heavy(t)
+	t.Parallel()
+	c := startCluster(t, local.Config{Nodes: 1, Groups: 1})
+	conn := dial(t, c.Addrs()[0])
+	conn.store("first", 1)
+	time.Sleep(lease.Bound)
+	const scripts = 300
+	sendLongIncrements(t, conn, scripts, "{n}", func(int) []any { return []any{"REQ", newID()} })
+	for i := range scripts {
+		reply, err := conn.receive()
+		must(t, err)
+		if verdictOf(reply) != "committed" {
+			t.Fatalf("script %d got %v", i, reply)
+		}
+		if i == 20 {
+			c.Nodes()[0].Pause()
+			time.Sleep(1500 * time.Millisecond)
+			c.Nodes()[0].Resume()
+		}
+	}
+}
+
 // A library gives up on its pipeline while that is being served, hangs up, and sends all of it again.
 func TestAPipelineThatIsResentRunsNoWriteTwice(t *testing.T) {
 	heavy(t)

@@ -80,6 +80,13 @@ Package `refusal` has one table of the codes. The manual's table, the texts that
 **reports7-1.** After one outage, a Unix socket refused 897 to 1,562 of 3,000 new connections' first writes for good. The kernel dates no such connection, so input that was read 10 ms late counted from the start of the process.
 Dating it from the accept gave 0, but a connection can wait in the queue through a pause. So the listener notes whether its queue is empty before each accept. That gives 0 of 3,000 too, and a write that has waited through a pause is still late.
 
+## Two clocks in one subtraction
+
+Beside busy loops, TestAHealthyClusterRefusesNothingOfASlowPipeline failed in 13 of 20 runs. Of the 25 failed cases, all at a node, 24 had a script near the 200th cancelled. The answers were true, but needless.
+To tell whether an election had caught a write, the origin took its wait in the connection, which includes pauses, from its running time, which does not. So a starved node dated the pipeline's second round before the cluster's first election.
+The wait is now compared with a clock of its own kind. With a pause of 1.5 s, TestAPauseDoesNotDateAPipelineBeforeTheElection failed in both runs before that. Both tests then passed 20 of 20 runs beside busy loops. The wrong first guess was that the IDs were ageing.
+The 25th case was a plain write that got `late`, as it must if its node stands still for 400 ms.
+
 ## Tests that changed
 
 | Gone or changed | What checks its scenario now |
