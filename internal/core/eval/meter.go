@@ -88,6 +88,9 @@ func (m *meter) stopped() bool { return m.limited && m.exceeded() || m.refused |
 // Work returns that of the last Run, with the keeping of its reply.
 func (e *Evaluator) Work() int64 { return e.tx.work + WorkOfBytes(e.tx.replied) }
 
+// RowsChanged returns how many changes to rows the last Run has made.
+func (e *Evaluator) RowsChanged() int { return e.tx.changes }
+
 // Exceeded reports whether the last Run went past [MaxWork].
 func (e *Evaluator) Exceeded() bool { return e.tx.exceeded() }
 
