@@ -28,6 +28,8 @@ func ReadForm(cmd *syntax.Command) Form {
 // ReadFailure returns why a finished read has no items, or "".
 func ReadFailure(r *request.Request) syntax.Failure {
 	switch {
+	case r.Refused && r.Rejected != nil:
+		return syntax.Failure(r.Rejected.Error())
 	case r.Refused:
 		return ErrRefused
 	case len(r.Items) == 0:

@@ -158,6 +158,7 @@ func (b *Batch) endSingle(report Report, body []byte) {
 	r, committed := b.reqs[0], report.Status == outcome.Committed
 	switch {
 	case r.Kind == request.Read:
+		r.Rejected = report.Rejected
 		b.finishRead(r, committed, body)
 	case r.ID.IsZero() && report.Reason == outcome.Cancelled:
 		// A node has voided the proxy's own ID. Another is tried, if the write's lease allows.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/front"
 	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
@@ -82,5 +83,29 @@ func TestAFetchAtASlowGroupEndsWithinItsWritesTimeout(t *testing.T) {
 	u := &slowGroup{misses: 100, trouble: outcome.Overloaded}
 	if _, up := fetchLate(u); u.now > up.Timeout/2 {
 		marked.Errorf("the fetch ended %v after its write's time was up", u.now)
+	}
+}
+
+// An olderGroup is an Upstream whose nodes reject every request.
+type olderGroup struct{ slowGroup }
+
+const errLevel syntax.Failure = "ERR 'hlen' needs level 11"
+
+func (*olderGroup) ElectionTimeout() time.Duration        { return time.Second }
+func (*olderGroup) Elected(cluster.GroupID) time.Duration { return 0 }
+
+func (*olderGroup) Send(_ time.Duration, b *Batch, _ bool) {
+	b.Finished(Report{Outcome: outcome.Outcome{Status: outcome.Unknown}, Rejected: errLevel}, nil)
+}
+
+func TestAReadThatTheNodesRejectGetsTheirError(t *testing.T) {
+	q, _ := syntax.Named([]byte("hlen")).Query(nil, [][]byte{nil, []byte("h")})
+	reads := []*request.Request{{Kind: request.Read, Query: q, Owner: nobody{}}, {Kind: request.Read, Query: q, Owner: nobody{}}}
+	up := &Relay{Upstream: new(olderGroup), Timeout: time.Second, Counts: new(Counts)}
+	up.Submit(slices.Clone(reads))
+	for _, r := range reads {
+		if err := front.ReadFailure(r); err != errLevel {
+			t.Errorf("got %q", err)
+		}
 	}
 }

@@ -53,7 +53,7 @@ type Request struct {
 
 	Outcome    outcome.Outcome // Write, Fate
 	RetryAfter time.Duration   // a hint that goes with NotApplied
-	Rejected   error           // Write, Fate: a node has answered the proxy with this error, and executed nothing
+	Rejected   error           // a node has answered the proxy with this error, and executed nothing
 	Items      command.Items   // Read; the memory that it already has is used again
 	Refused    bool            // Read: no replica could confirm that it is current
 	Resent     bool            // Write: the node has answered it with the outcome of an earlier attempt
