@@ -57,7 +57,8 @@ A packed hash keeps the order of insertion, as Redis does. A collection is never
 | `ZADD`, existing; new | 6.2–7.6; 8.1–8.4 | 2.7; 2.0 | 108 | 81 |
 | `ZPOPMIN` | 15.3–17.9 | **5.8** | | |
 
-The ratios are of medians, and against a new key only for a new member. `ZRANK` among 100,000 took 1.2 µs, and `HGETALL` of as many 48 ms: about 0.4 times the prototype's time for each member.
+The ratios are of medians, and against a new key only for a new member. One run on two cores of its own gave 2.4 µs for a new `SET`, 5.3 for a new `ZADD` and 7.8 for `ZPOPMIN`.
+`ZRANK` among 100,000 took 1.2 µs, and `HGETALL` of as many 48 ms: about 0.4 times the prototype's time for each member.
 
 The bars were three times a `SET`, and twice Valkey's memory. Two cases miss them.
 
@@ -65,7 +66,7 @@ The bars were three times a `SET`, and twice Valkey's memory. Two cases miss the
 - **Short members of collections that are just too large to pack.** Valkey packs a hash of up to 512 fields, so 200 short ones take 18 B each there. Here they take about 105, by arithmetic. A row pays 24 B of header, 16 of prefix, 8 of index and about 35 of tree.
 
 Strings were meant to pay nothing. In `BenchmarkSale`, five pairs of runs on two busy cores, the core took 4 to 15% longer in four pairs of each form, and about as long or less in the fifth.
-The guess is cache misses, since each of 64 groups has its own evaluator. So a write of strings no longer touches the changes of rows. [Entry 244](244-what-strings-pay.md) has the whole sale.
+The guess is cache misses, since each of 64 groups has its own evaluator. So a write of strings no longer touches the changes of rows. [Entry 244](244-what-strings-pay.md) is for the whole sale.
 
 A model that tested hashes found that `MATCH *` and 100 bytes, on a name of a megabyte, took up to 1.2 s. A pattern was charged a twentieth of its cost. It now pays for what follows its first `*`, which alone is tried again.
 
