@@ -55,10 +55,35 @@ A base carries each group's members, since a change of members in the log is jud
 
 - The simulator's script `archive` drives the real recorder through storms, moves, restarts and lossy recoveries. It replays every cut, compares it with the reference log, and checks that some instant separates its entries from the rest. Three planted bugs aim at it.
 - `verdict chaos --archive` checks every cut against the history, restores one from under load and asks the fate of every recent write, and compares the last cut's keys with the cluster's.
+  One run of every fault had 88 cuts, 11,367 verdicts and 1,533 lost IDs, all right.
 - `e2e/archive_test.go` destroys all nodes in mid-sale, and has the archiver's and the store's faults. TestABackupInMidSaleTearsNoCart now shares its buyers and its check with that, and demands the same.
 - `testdata/level-11` pins the format.
 
 ## What it costs
+
+The bars, at 400,000 writes a second: a loss of under 2 s, at most 10% of the rate and 25% of the write p99, and replay five times as fast as the sale.
+
+**On a 32-core machine,** with five nodes, the generator and the archiver, and the archive in a folder on the nodes' disk. Runs were in turn. No answer was wrong.
+
+    verdict bench --local D --warmup 3s --drain 3s --keys 500000 --rate 2400000 --duration 16s    # and --rate 0 --in-flight 30000 --duration 8s
+
+| | Without | With an archive |
+|---|---|---|
+| Core-seconds that the host withheld | 109, 64, 16 | 30, 16, 22 |
+| Closed loop: thousands of writes a second | 336, 359, 419 | 382, 388, 378 |
+| Write p99, ms | 43, 39, 32 | 44, 40, 45 |
+| Writes that were not applied at first | 0, 0, 0 | **605, 450, 601** |
+| The nodes' memory, GB | 3.5, 3.5, 3.7 | 4.8, 4.9, 4.8 |
+| Age of the last stored cut just before the next: median; worst, s | | 1.41 in each; 1.61, **2.28, 2.03** |
+| 400,000 writes offered: thousands served | 295, 371, 412 | 322, 390, 408 |
+| Write p99, s | never, 2.5, 0.74 | never, 1.6, 1.2 |
+| Age of the cut: median; worst, s | | 1.69, 1.57, 1.58; 1.97, **2.04,** 1.68 |
+| Replay, with loading the base | | 7.0, 7.5 and 7.6 million writes in 1.24, 1.39 and 1.74 s |
+
+- **It keeps up,** with no gap. The archiver takes under a core and 1.2 GB, and stores about 150 bytes a write. Replay is 11 to 14 times as fast as 400,000 a second.
+- **The cost is not settled.** The host disturbed two of the runs without an archive, and neither side could carry the offered load. Medians differ by +6% in rate and +11% in p99. But against the one quiet run, the archive costs 7 to 10% of the rate and 25 to 40% of the p99, which misses that bar.
+- **The loss is usually under 2 s, and not always.** One failed attempt at a cut is enough, or a slow write of a segment. A shorter `--every` should mend that, for more pauses; it was not measured.
+- **Open:** why each closed loop with an archive had about one write in 5,000 refused at first. The reasons were not recorded.
 
 **Five nodes, the generator and the archiver on three cores of a busy machine,** with 64 groups, in turn, three runs each. The archive was in a folder.
 
