@@ -218,6 +218,7 @@ Models wrote and checked all of it. An entry describes the code of its time, and
 - [241. Checking collections](241-checking-collections.md)
 - [242. Reads between general writes](242-reads-between-general-writes.md)
 - [243. Sorted sets](243-sorted-sets.md)
+- [243b. A review of hashes and levels](243b-a-review-of-hashes-and-levels.md)
 - [244. What strings pay for collections](244-what-strings-pay.md)
 - [245. A continuous backup](245-a-continuous-backup.md)
 - [250. Orders that wait for nobody](250-orders-that-wait-for-nobody.md)
