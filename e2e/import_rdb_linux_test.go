@@ -58,6 +58,8 @@ func TestImportFromRDBFiles(t *testing.T) {
 		}
 		must(t, os.WriteFile(bad+".aof.1.base.rdb", []byte(before), 0o400))
 		r.fails("append-only", "--rdb", bad+".aof.1.base.rdb")
+		must(t, os.WriteFile(bad, []byte(before+"*2\r\n$3\r\nDEL\r\n$4\r\nhold\r\n"), 0o400)) // as Redis 6 appends to it
+		r.fails("append-only", "--rdb", bad)
 		r.fails("no-such-server", "--rdb", first, "--redis-server", "no-such-server")
 		same(t, r.target.served("DBSIZE"), int64(5))
 	})

@@ -79,7 +79,14 @@ func checkFile(file string) error {
 	if err != nil {
 		return err
 	}
-	return f.Close()
+	defer f.Close()
+	// An RDB file ends with this mark and a sum. A server ignores any commands after that, and each of those ends a line.
+	const endMark = 0xff
+	var end [9]byte
+	if _, err := f.ReadAt(end[:], info.Size()-int64(len(end))); err == nil && end[0] != endMark && bytes.HasSuffix(end[:], []byte("\r\n")) {
+		return fmt.Errorf("%s ends like an append-only file, whose later writes would be left out; give the file that SAVE writes", file)
+	}
+	return nil
 }
 
 // A scratch is a server that has loaded a file, and serves only us. It has no limit on memory, and saves nothing.
