@@ -296,3 +296,45 @@ func TestAnArchiveGoesOnAfterALossyRecovery(t *testing.T) {
 	o.run("archive", "--verify", dir)
 	same(t, o.restoreArchive(dir).served("GET", "seat"), "ann")
 }
+
+func TestAnArchiverThatWasAwayDoesNotWriteUnderPrunedNames(t *testing.T) {
+	t.Parallel()
+	untimed(t)
+	o, dir := operate(t, local.Config{Nodes: 1, Groups: 2}), t.TempDir()
+	link := filepath.Join(t.TempDir(), "mount")
+	must(t, os.Symlink(dir, link))
+	away := o.archive(link)
+	away.catchUp()
+	must(t, os.Remove(link))
+	eventually(t, "it has lost its store", func() bool { return away.logged("storing a segment fails") })
+	other := o.archive(dir, "--every", "10ms", "--base-every", "100ms", "--keep", "100ms")
+	eventually(t, "the other has pruned far beyond its place", func() bool { return other.lastCut().Base.From > away.lastCut().To+60 })
+	other.kill()
+	dial(t, o.Node("n1").Addr).store("seat", "ann")
+	must(t, os.Symlink(dir, link))
+	away.catchUp()
+	away.kill()
+	same(t, o.restoreArchive(dir).served("GET", "seat"), "ann")
+}
+
+func TestAnArchiveThatHasLostFilesGetsANewBase(t *testing.T) {
+	t.Parallel()
+	untimed(t)
+	o, dir := operate(t, local.Config{Nodes: 1, Groups: 2}), filepath.Join(t.TempDir(), "archive")
+	a := o.archive(dir)
+	dial(t, o.Node("n1").Addr).store("seat", "ann")
+	first := a.catchUp()
+	must(t, os.Rename(dir, dir+".away")) // as when a volume is unmounted
+	must(t, os.Mkdir(dir, 0o700))
+	a.catchUp()
+	second := a.catchUp()
+	a.kill()
+	same(t, second.Base.Name != first.Base.Name, true)
+	o.run("archive", "--verify", dir)
+
+	must(t, os.Remove(filepath.Join(dir, second.Base.Name)))
+	a = o.archive(dir)
+	eventually(t, "a cut has a new base", func() bool { return a.lastCut().Base.From > second.Base.From })
+	a.kill()
+	same(t, o.restoreArchive(dir).served("GET", "seat"), "ann")
+}

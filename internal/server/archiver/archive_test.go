@@ -170,7 +170,9 @@ func TestPruningKeepsAllThatALaterTimeNeeds(t *testing.T) {
 	store := made(t)
 	must(t, os.WriteFile(store.path("notes"), nil, 0o600))
 	for since := 0; since <= 10; since++ {
-		must(t, prune(t.Context(), store, second(since)))
+		c, err := list(t.Context(), store)
+		must(t, err)
+		must(t, c.prune(t.Context(), second(since)))
 		names, _ := store.List(t.Context())
 		oldest, err := Check(t.Context(), store)
 		must(t, err)

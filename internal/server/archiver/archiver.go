@@ -1,6 +1,7 @@
 package archiver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,6 +30,9 @@ type Config struct {
 // errTaken says that another archiver has written the next segment.
 var errTaken = errors.New("another archiver is writing this archive")
 
+// errLost says that the store lacks a file on which the next cuts would rest.
+var errLost = errors.New("the archive has lost a file")
+
 // standbyCuts is for how many of its intervals an archive must stand still before a second archiver takes over.
 const standbyCuts = 3
 
@@ -53,13 +57,21 @@ func Run(ctx context.Context, cfg Config) error {
 		if last.Cluster != status.Cluster {
 			return fmt.Errorf("the archive is of cluster %s, and this is %s; give each cluster, also a restored one, a place of its own", last.Cluster, status.Cluster)
 		}
-		err := newSession(cfg, nodes, last).run(ctx)
-		if ctx.Err() == nil && !errors.Is(err, errTaken) {
+		s := newSession(cfg, nodes, last)
+		err := s.run(ctx)
+		switch {
+		case ctx.Err() != nil:
+			return nil
+		case errors.Is(err, errTaken):
+			cfg.Logger.Warn("standing by until the other archiver stops")
+		case errors.Is(err, errLost):
+			cfg.Logger.Warn("there is no cut until a new base is taken", "err", err)
+		default:
 			return err
 		}
-		if ctx.Err() == nil {
-			cfg.Logger.Warn("standing by until the other archiver stops")
-			last = standBy(ctx, cfg)
+		last = cmp.Or(standBy(ctx, cfg), s.stored) // a file is also lost if another archiver has gone on, and pruned it
+		if errors.Is(err, errLost) {
+			last.Base = archive.Base{}
 		}
 	}
 	return nil
@@ -74,16 +86,16 @@ func lastSegment(ctx context.Context, store Store) (*segment, error) {
 	return readSegment(ctx, store, c.last())
 }
 
-// standBy returns the last segment, once no other has followed it for a while. It returns nil if ctx ends first.
+// standBy returns the last segment, once no other has followed it for a while. It returns nil if there is none, or ctx ends first.
 func standBy(ctx context.Context, cfg Config) *segment {
 	failures := trouble{Logger: cfg.Logger, what: "reading the archive"}
 	for ; ctx.Err() == nil; sleep.For(ctx, cfg.Every) {
 		last, err := lastSegment(ctx, cfg.Store)
 		if err == nil && last != nil {
 			last, err = readSegment(ctx, cfg.Store, awaitEnd(ctx, cfg, last.Number))
-			if err == nil {
-				return last
-			}
+		}
+		if err == nil {
+			return last
 		}
 		failures.note(ctx, err)
 	}
@@ -101,11 +113,8 @@ func awaitEnd(ctx context.Context, cfg Config, n uint64) uint64 {
 }
 
 func exists(ctx context.Context, store Store, n uint64) bool {
-	file, err := store.Open(ctx, segmentName(n))
-	if err == nil {
-		file.Close()
-	}
-	return err == nil
+	has, _ := store.Has(ctx, segmentName(n))
+	return has
 }
 
 // A trouble logs the failures of something that is tried again: the first, one each minute, and their end.

@@ -62,6 +62,11 @@ func (b *bucket) Open(ctx context.Context, name string) (io.ReadCloser, error) {
 	return content, fileError(err)
 }
 
+func (b *bucket) Has(ctx context.Context, name string) (bool, error) {
+	_, err := b.client.StatObject(ctx, b.name, b.prefix+name, minio.StatObjectOptions{})
+	return present(fileError(err))
+}
+
 func (b *bucket) List(ctx context.Context) (names []string, _ error) {
 	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.prefix}) {
 		if object.Err != nil {

@@ -14,6 +14,8 @@ import (
 	"sort"
 	"strconv"
 	"time"
+
+	"github.com/tallyhoe/verdict/internal/core/archive"
 )
 
 const (
@@ -57,6 +59,19 @@ func list(ctx context.Context, store Store) (*catalog, error) {
 }
 
 func (c *catalog) last() uint64 { return c.segments[len(c.segments)-1] }
+
+// lacks names a file that is needed to get from h's base to h, and is not there. It returns "" if there is none.
+func (c *catalog) lacks(h archive.Head) string {
+	if _, listed := c.bases[h.Base.Name]; !listed {
+		return h.Base.Name
+	}
+	for n := h.Base.From; n <= h.Number; n++ {
+		if _, listed := slices.BinarySearch(c.segments, n); !listed {
+			return segmentName(n)
+		}
+	}
+	return ""
+}
 
 func readFile(ctx context.Context, store Store, name string) ([]byte, error) {
 	file, err := store.Open(ctx, name)
@@ -145,11 +160,7 @@ func (c *catalog) find(ctx context.Context, until time.Time) (*segment, error) {
 }
 
 // prune removes the bases and segments that are needed neither for a restore to since, nor to any later time.
-func prune(ctx context.Context, store Store, since time.Time) error {
-	c, err := list(ctx, store)
-	if err != nil {
-		return err
-	}
+func (c *catalog) prune(ctx context.Context, since time.Time) error {
 	oldest, err := c.find(ctx, since)
 	if errors.Is(err, errNoCut) {
 		return nil
@@ -169,7 +180,7 @@ func prune(ctx context.Context, store Store, since time.Time) error {
 		}
 	}
 	for _, name := range needless {
-		if err := store.Remove(ctx, name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := c.store.Remove(ctx, name); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"sync"
@@ -57,7 +58,9 @@ func (s *session) run(ctx context.Context) error {
 	start := func(task func(context.Context)) { tasks.Go(func() error { task(ctx); return nil }) }
 	start(func(ctx context.Context) { s.findCuts(ctx, start) })
 	start(s.takeBases)
-	tasks.Go(func() error { return s.storeSegments(ctx, func() { start(s.pruneOften) }) })
+	tasks.Go(func() error {
+		return s.storeSegments(ctx, func() { tasks.Go(func() error { return s.pruneOften(ctx) }) })
+	})
 	return tasks.Wait()
 }
 
@@ -193,6 +196,9 @@ func (s *session) storeSegments(ctx context.Context, owned func()) error {
 		if err := s.store(ctx, segmentName(next.Number), file); err != nil {
 			return err
 		}
+		if err := s.checkPrevious(ctx, next.Number); err != nil {
+			return err
+		}
 		s.with(func(*archive.Recorder) { s.stored = next })
 		if next.Cut.To == next.Number && s.Stored != nil {
 			s.Stored(next.Cut)
@@ -244,6 +250,26 @@ func (s *session) store(ctx context.Context, name string, file []byte) error {
 			return err
 		}
 	}
+}
+
+// checkPrevious fails if the segment before n has gone. Then n's name was free only because the
+// store has been emptied, or because another archiver has pruned it, which goes from the oldest on.
+func (s *session) checkPrevious(ctx context.Context, n uint64) error {
+	for failures := (trouble{Logger: s.Logger, what: "reading the archive"}); n > 1; {
+		limited, cancel := context.WithTimeout(ctx, answerTimeout)
+		has, err := s.Store.Has(limited, segmentName(n-1))
+		cancel()
+		failures.note(ctx, err)
+		switch {
+		case has:
+			return nil
+		case err == nil:
+			return fmt.Errorf("%w: %s", errLost, segmentName(n-1))
+		case !sleep.For(ctx, s.Every/4):
+			return err
+		}
+	}
+	return nil
 }
 
 func (s *session) create(ctx context.Context, name string, file []byte) error {
@@ -309,9 +335,20 @@ func (s *session) takeBase(ctx context.Context, mark archive.Mark, base archive.
 
 func since(millis int64) time.Duration { return time.Since(time.UnixMilli(millis)) }
 
-func (s *session) pruneOften(ctx context.Context) {
+// pruneOften fails if a listing lacks a file that further cuts need.
+func (s *session) pruneOften(ctx context.Context) error {
 	failures := trouble{Logger: s.Logger, what: "pruning"}
 	for ; ctx.Err() == nil; sleep.For(ctx, max(s.Keep/100, s.Every)) {
-		failures.note(ctx, prune(ctx, s.Store, time.Now().Add(-s.Keep)))
+		var head archive.Head
+		s.with(func(*archive.Recorder) { head = s.stored.Head })
+		c, err := list(ctx, s.Store)
+		if err == nil {
+			if name := c.lacks(head); name != "" {
+				return fmt.Errorf("%w: %s", errLost, name)
+			}
+			err = c.prune(ctx, time.Now().Add(-s.Keep))
+		}
+		failures.note(ctx, err)
 	}
+	return nil
 }

@@ -2,7 +2,9 @@ package archiver
 
 import (
 	"context"
+	"errors"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -19,6 +21,7 @@ type Store interface {
 	// Open fails with [fs.ErrNotExist] if there is no such file.
 	Open(ctx context.Context, name string) (io.ReadCloser, error)
 
+	Has(ctx context.Context, name string) (bool, error)
 	List(ctx context.Context) (names []string, err error)
 	Remove(ctx context.Context, name string) error
 }
@@ -62,6 +65,20 @@ func (f Folder) Create(_ context.Context, name string, content io.Reader, _ int6
 // Open implements [Store].
 func (f Folder) Open(_ context.Context, name string) (io.ReadCloser, error) {
 	return os.Open(f.path(name))
+}
+
+// Has implements [Store].
+func (f Folder) Has(_ context.Context, name string) (bool, error) {
+	_, err := os.Stat(f.path(name))
+	return present(err)
+}
+
+// present interprets the error of a look at a file.
+func present(err error) (bool, error) {
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
 }
 
 // List implements [Store].

@@ -52,6 +52,11 @@ func checkStore(t *testing.T, store Store) {
 	}
 	must(t, store.Create(ctx, "c", strings.NewReader("whole"), -1))
 	must(t, store.Remove(ctx, "a"))
+	for name, want := range map[string]bool{"a": false, "c": true} {
+		if has, err := store.Has(ctx, name); has != want || err != nil {
+			t.Errorf("Has(%q) gave %v, %v", name, has, err)
+		}
+	}
 	names, err := store.List(ctx)
 	must(t, err)
 	if !slices.Equal(names, []string{"c"}) {
