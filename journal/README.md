@@ -209,6 +209,7 @@ Models wrote and checked all of it. An entry describes the code of its time, and
 - [216. Connections under the simulator](216-connections-under-the-simulator.md)
 - [230. An import that checks itself](230-an-import-that-checks-itself.md)
 - [231. One dead group must not stall a gateway](231-one-dead-group.md)
+- [232. Testing the archive and the import](232-testing-the-archive-and-the-import.md)
 - [234. Adapters for three libraries](234-adapters.md)
 - [235. The audit, through the adapters](235-the-audit-through-adapters.md)
 - [237. CI in lanes](237-ci-in-lanes.md)

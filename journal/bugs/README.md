@@ -563,3 +563,5 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [tools-6. A voter with a failed disk counted as spare](tools-6-a-failed-disk-counted-as-spare.md)
 - [tools-7. An empty node that was first in `--addr` blocked `status` and `recover`](tools-7-an-empty-node-blocked-recover.md)
 - [tools-8. A `config set replicas` that was called off exited with 0](tools-8-a-growth-that-was-called-off.md)
+- [vault-1. An archiver reported cuts that no restore found](vault-1-an-archiver-reported-cuts-that-no-restore-found.md)
+- [vault-2. An import took half of an append-only file](vault-2-an-import-took-half-of-an-append-only-file.md)
