@@ -41,6 +41,7 @@ func TestEveryCopyOfAOnceGetsTheFirstOnesReply(t *testing.T) {
 		key, large := fmt.Sprint("n", i), strings.Repeat("v", 100_000)
 		script := "return redis.call('INCR', KEYS[1]) + 0 * " + fmt.Sprint(i) // which only the first door is given
 		digest := first.do("SCRIPT", "LOAD", script)
+		keyless := first.do("SCRIPT", "LOAD", "return 7 + 0 * "+fmt.Sprint(i))
 		first.store("{"+key+"}large", large)
 		for _, w := range []struct {
 			want     any
@@ -50,6 +51,7 @@ func TestEveryCopyOfAOnceGetsTheFirstOnesReply(t *testing.T) {
 			{2, [][]any{{"EVALSHA", digest, 1, key}}},
 			{"[3 3]", [][]any{{"MULTI"}, {"INCR", key}, {"GET", key}, {"EXEC"}}},
 			{"[4]", [][]any{{"MULTI"}, {"EVALSHA", digest, 1, key}, {"EXEC"}}},
+			{"[7 1]", [][]any{{"MULTI"}, {"EVALSHA", keyless, 0}, {"INCR", "other" + key}, {"EXEC"}}},
 			{large, [][]any{{"GETDEL", "{" + key + "}large"}}},
 		} {
 			sent, reply := onceInTime(first, w.commands...)

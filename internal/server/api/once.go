@@ -42,9 +42,12 @@ func once(_ *conn, args [][]byte) error {
 	return failure("ERR syntax error; the form is ONCE id command, with one ID")
 }
 
+// withoutSource returns the EVAL that has the keys of an EVALSHA.
+func withoutSource(args [][]byte) [][]byte { return append([][]byte{args[0], nil}, args[2:]...) }
+
 // slotOfUnknownScript returns the slot of an EVALSHA.
 func slotOfUnknownScript(s *spec, args [][]byte) (slot int, err error) {
-	w, err := s.txn(nil, append([][]byte{args[0], nil}, args[2:]...))
+	w, err := s.txn(nil, withoutSource(args))
 	if err != nil {
 		return 0, err
 	}
