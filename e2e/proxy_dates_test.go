@@ -52,7 +52,7 @@ func TestEveryPieceOfAPipelineIsTimedFromWhenItCame(t *testing.T) {
 			for i := range reads + 2 {
 				reply, err := conn.receive()
 				must(t, err)
-				if !wasNotRun(reply) && verdictOf(reply) != "unknown" {
+				if write := i == reads+1; !isError(reply, "REFUSED") && !(write && (wasNotRun(reply) || verdictOf(reply) == "unknown")) {
 					t.Fatalf("command %d was served after its timeout: %.50v", i, reply)
 				}
 			}
