@@ -18,7 +18,7 @@ The causes that it traced:
 - **An overload is proved,** at a saturated node, by 600 ms of backlog that grows fast, or by one that stands at 1.2 s. The door then shuts on new holds and reads, but not on a group that has nothing waiting.
 - **A group that does not serve** keeps a cost of 256 out. After a timeout it stops counting in the window.
 
-Gone are each group's credit, the pool with its places and borrowing, urgency, the measure of lag, the gift of credit to a new leader, and the deadline after a failover.
+Gone are each group's credit, the pool with its places and borrowing, urgency, the measure of lag, and the deadline after a failover.
 
 ### Where a waiting request lives
 
@@ -38,6 +38,8 @@ These are from the model of a fleet in `settle`'s tests, where five nodes share 
 - **One more request of any cost** let 200 clients with writes of 16 KiB queue 550 ms of work, and the last verdict took 465 to 499 ms. At a saturated node a request must now fit, or go alone.
 - **Counting only a growing backlog** never found the overload of one client on one group: `MaxPending` kept its backlog under 600 ms. Its refusals now count as proof.
 - **A standing backlog alone** refused the last of twenty writes of 1 MiB on a slow link. One that shrinks is no overload.
+- **No gift to a new leader.** [Journal 189](189-a-new-leader-takes-over-the-total.md) had found one harmful, so I left it out. Four new clients with 10,000 holds then needed 350 ms after the election, against 122 before, and my change to the test's helper hid that. A model that checked the tests found it.
+  A group now brings what it holds, up to a cost of 4,096, unless a node is saturated or overloaded. The test has its limit of 200 ms again. Only separate machines can show whether that gift does harm.
 
 ## Measured
 

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/flow"
 )
 
 // This file keeps the outboxes told of what a group has outstanding.
@@ -116,4 +117,19 @@ func (g *Group[T]) reviewAccounts(now Time) {
 			g.post(now, a, posting{})
 		}
 	}
+}
+
+// trustNewLeader widens its window for what has gathered in the outage, by no more than an idle node takes on trust.
+// A window that must first be earned would need a round for each doubling. In an overload there is nothing to gain.
+func (g *Group[T]) trustNewLeader(now Time, deposed cluster.NodeID) {
+	if deposed == 0 || g.held.len == 0 || g.account(deposed).outbox.state(now).Refusing {
+		return
+	}
+	cost := 0
+	for r := g.pending.last; r != nil && cost < flow.Trust; r = r.prev {
+		if r.held {
+			cost += r.Cost
+		}
+	}
+	g.account(g.route.leader).outbox.trust(now, min(cost, flow.Trust))
 }

@@ -127,6 +127,15 @@ func (o *Outbox) enqueue(t Turn, first bool) (ready bool) {
 	return o.hasTurn(t.queued)
 }
 
+// trust widens the window as if so much had just been served, unless the node is saturated.
+func (o *Outbox) trust(now Time, cost int) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if w := &o.window; !w.saturated() {
+		w.recent.Served(now, 0, cost, flow.Grant{Span: max(w.span, w.target())})
+	}
+}
+
 // withdraw says that a request waits no longer.
 func (o *Outbox) withdraw(cost int) {
 	o.mu.Lock()
