@@ -207,6 +207,10 @@ Models wrote and checked all of it. An entry describes the code of its time, and
 - [214. A queue is no evidence](214-a-queue-is-no-evidence.md)
 - [215. `ONCE`: an ID for a library's writes](215-once.md)
 - [216. Connections under the simulator](216-connections-under-the-simulator.md)
+- [220. One window and one queue for each node](220-one-window-for-each-node.md)
+- [221. Fewer packets from many clients](221-fewer-packets-from-many-clients.md)
+- [225. Two times for a write, and a generator that keeps up](225-two-times-for-a-write.md)
+- [226. The window on real processes, and a longer queue that was not kept](226-a-longer-queue-before-a-refusal.md)
 - [230. An import that checks itself](230-an-import-that-checks-itself.md)
 - [231. One dead group must not stall a gateway](231-one-dead-group.md)
 - [232. Testing the archive and the import](232-testing-the-archive-and-the-import.md)
@@ -224,5 +228,4 @@ Models wrote and checked all of it. An entry describes the code of its time, and
 - [245. A continuous backup](245-a-continuous-backup.md)
 - [250. Orders that wait for nobody](250-orders-that-wait-for-nobody.md)
 - [251. After a cut, the lanes return together](251-lanes-return-together.md)
-- [220. One window and one queue for each node](220-one-window-for-each-node.md)
 - [252. Why a long script is slow](252-why-a-long-script-is-slow.md)
