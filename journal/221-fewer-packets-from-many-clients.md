@@ -24,7 +24,12 @@ Five nodes shared four cores of a 32-core machine, and the clients had twelve. D
 | A gap of the whole queue | 499; 0.2; 1.7 | 10; 0; 0.2 |
 
 The gap won all six pairs. Those runs also had a later search for a leader, which was not kept. With [a longer target](226-a-longer-queue-before-a-refusal.md), half of the queue without that search did as well as both, so half was chosen.
-**That exact build was not measured beside the one before it.**
+By itself, on a noisy host, that build won five pairs of six, but **the gain is smaller than the range:**
+
+| Thousands refused at 80% | 200 clients, and a kill | 470 clients |
+|---|---|---|
+| Without | 668; 178; 360 | 227; 166; 187 |
+| Half of the queue | 125; 219; 351 | 113; 151; 169 |
 
 The two options then ran in turn on a noisy host, both with the growing target of that entry. Neither won, so the simpler stays.
 
