@@ -216,6 +216,7 @@ Models wrote and checked all of it. An entry describes the code of its time, and
 - [232. Testing the archive and the import](232-testing-the-archive-and-the-import.md)
 - [234. Adapters for three libraries](234-adapters.md)
 - [235. The audit, through the adapters](235-the-audit-through-adapters.md)
+- [236. Testing the new connections](236-testing-the-new-connections.md)
 - [237. CI in lanes](237-ci-in-lanes.md)
 - [238. Tests that are not about time](238-tests-that-are-not-about-time.md)
 - [239. The independent check of changed tests](239-the-independent-check.md)
