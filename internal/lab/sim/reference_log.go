@@ -268,7 +268,10 @@ func (c *referenceLog) performed(sequence outcome.ID, w command.Write) {
 		if c.state.MayRefuse(id) {
 			c.s.mark("log.barred")
 		}
-		if o, _ := c.state.Lookup(id, 0); o.Position == at {
+		o, _ := c.state.Lookup(id, 0)
+		if _, decided := c.outcomes[id]; !decided && p.Write != nil && p.Write.Kind() == command.Void && o.Reason == p.Write.Reason() {
+			c.outcomes[id] = o // a proxy's purge; a cancellation has no position
+		} else if o.Position == at {
 			if first, again := c.outcomes[id]; again {
 				c.s.fail("at-most-once", "%v is decided a second time, after %+v", id, first)
 			}
