@@ -231,7 +231,7 @@ func FuzzWrite(f *testing.F) {
 	f.Add(command.AppendCall([]byte{byte(command.General)}, 8, 0, 1, 1, [][]byte{seat(1)}))
 	f.Fuzz(func(t *testing.T, write []byte) {
 		w := command.Write(write)
-		if !w.Valid() || syntax.CheckWrite(w, 0, 1, 0) == syntax.ErrEncoding && w.Kind() != command.Void && w.Kind() != command.Change && w.Kind() != command.Seal {
+		if !w.Valid() || syntax.CheckWrite(w, 0, 1, cluster.NewestLevel) == syntax.ErrEncoding && w.Kind() != command.Void && w.Kind() != command.Change && w.Kind() != command.Seal {
 			return
 		}
 		d := &driver{State: sample(), index: 100, serial: 100}
