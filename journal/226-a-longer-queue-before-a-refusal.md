@@ -40,7 +40,6 @@ The window refused no confirm or release in any run. The times to settle are of 
 - **One client that floods one group is served a fifth of its closed loop,** by both builds. The bench raises `MaxPending`, and up to 370,000 calls gathered. When the generator dropped all beyond 65,536, 70% was served.
   A search for overdue writes took a tenth of that client's time, with the group locked. It now rests, but that did not change the rate.
 - **Latency is usual again only after 1 to 3 s** in five surges of eight. In seven, fewer than 80% of the writes that are open at the fault commit.
-- **A cold window opens slowly after an election.** In TestAFailoverCommitsTheBacklogOfNewClients the last hold takes 350 ms, and took 122 with the gift of credit.
 
 Five runs of five were not made for any row.
 

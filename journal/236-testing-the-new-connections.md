@@ -49,3 +49,12 @@ The `late` came with no injected fault. A starved proxy may have taken its wait 
 
 gateway-12 needs an `MGET` that waits for a dead group. By its third trial the proxy knows that group to be down, so the `DEL` behind it runs and is answered before the hang-up.
 That is right, and breaks an assertion of the script. A copy with a fresh proxy for each trial, and the same assertions, exits with 0. No second model has checked that copy.
+
+## What the whole of CI then found
+
+On 96e50b37 it took 26 minutes, and three of 1,227 jobs failed. Each was mended in the check, by a model that had written part of the code; no second model has read these changes.
+
+- **Three of 3,000 seeds** had a `CANCEL` answered as `cancelled` while the reference log had no outcome. A proxy's purge had cancelled the ID as a part of a sequence, and the reference noted only parts that commit. It now notes both.
+- **FuzzWrite** checked a write at level 0 and applied it at the newest. The level's error hid that `ZREMRANGEBY…` had no arguments. A node refuses that write at either level.
+- **TestShortOutagesInTurnUseUpAPipelinesTimeout** failed with the race detector. The proxy then refuses only 6,000 reads a second, so the outages ended, and it served the rest. That build now sends 4,000 reads.
+  Its first refusal came after 0.63 s of a timeout of 1 s, which is not explained.

@@ -7,7 +7,7 @@ It read far more than it ran: the figures below come from the model in `settle`'
 
 | Test | What it had lost | Now |
 |---|---|---|
-| TestAFailoverCommitsTheBacklogOfNewClients | The fleet's `lastVerdict` had come to cover only the writes that were sent, and `lastSettled` was checked nowhere. So it timed at most 1,931 of 10,000 holds. | All must commit within 400 ms. **The old limit was 200 ms, and is missed:** the last commits at 350 ms, and did at 122. |
+| TestAFailoverCommitsTheBacklogOfNewClients | The fleet's `lastVerdict` had come to cover only the writes that were sent, and `lastSettled` was checked nowhere. So it timed at most 1,931 of 10,000 holds. | All must commit within the old 200 ms. That was missed, at 350 ms, until [a new leader got its gift back](220-one-window-for-each-node.md#what-failed-on-the-way). |
 | TestNothingIsRefusedThroughAFailoverBelowCapacity and TestNothingIsRefusedAtFourFifthsOfCapacity | The same. A client that held its calls back would have passed. | Every call must end within two timeouts, as before. The first takes up to 238 ms. |
 | The fleet's failovers in a surge | A refusal before the election counted as the verdict of the attempt that was open at it. | Only a later verdict counts. They still pass. |
 | TestEveryPieceOfAPipelineIsTimedFromWhenItCame | To let its last write be `NOTREADY`, it accepted any refusal of a read too. | Each read must get `REFUSED` again. The write may get any answer that says it did not run. |
