@@ -230,3 +230,5 @@ Models wrote and checked all of it. An entry describes the code of its time, and
 - [250. Orders that wait for nobody](250-orders-that-wait-for-nobody.md)
 - [251. After a cut, the lanes return together](251-lanes-return-together.md)
 - [252. Why a long script is slow](252-why-a-long-script-is-slow.md)
+- [255. A node warns of its own pauses](255-a-node-warns-of-its-pauses.md)
+- [256. The window on five servers](256-the-window-on-five-servers.md)

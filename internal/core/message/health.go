@@ -62,6 +62,13 @@ func (p *Pong) fields(c *codec) {
 	}
 }
 
+// MayPause says that its sender has no idle processor, and so may answer the next pings late.
+type MayPause struct{}
+
+func (*MayPause) kind() kind { return kindMayPause }
+
+func (*MayPause) fields(*codec) {}
+
 func pingedLane(c *codec, lane *Lane) {
 	number(c, lane)
 	c.require(*lane == Control || *lane == Data)
@@ -70,5 +77,5 @@ func pingedLane(c *codec, lane *Lane) {
 // ForMonitor reports whether m is for the node's health monitor, and not for one of its groups.
 func (m *Message) ForMonitor() bool {
 	k := m.Body.kind()
-	return k == kindPing || k == kindPong
+	return k == kindPing || k == kindPong || k == kindMayPause
 }

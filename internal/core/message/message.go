@@ -112,6 +112,7 @@ const (
 	kindFeedRequest
 	kindFeedReply
 	kindDiffers
+	kindMayPause
 	kinds
 )
 
@@ -166,6 +167,7 @@ var table = [kinds]struct {
 	kindFeedReply:       {Bulk, func() Body { return new(FeedReply) }},
 	kindDiffers:         {Control, func() Body { return new(Differs) }},
 	kindPing:            {Control, func() Body { return new(Ping) }},
+	kindMayPause:        {Control, func() Body { return new(MayPause) }},
 	kindPong:            {Control, func() Body { return new(Pong) }},
 }
 

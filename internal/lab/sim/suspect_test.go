@@ -201,3 +201,23 @@ func TestALongElectionTimeoutSparesAFrozenNewLeaderNoLonger(t *testing.T) {
 		}
 	})
 }
+
+func TestALeaderThatWarnsOfPausesOutlastsOneButNotAFreeze(t *testing.T) {
+	tell(t, 5, func(s *stage) {
+		s.keepBusy(timeout / 2)
+		term := s.group.term
+		warnAndPause := func() (resume func()) {
+			s.leader.process.world.Health.WarnOfPauses()
+			s.keepBusy(timeout / 20)
+			return s.leader.pause()
+		}
+		resume := warnAndPause()
+		s.keepBusy(timeout / 3)
+		resume()
+		s.keepBusy(timeout / 2)
+		s.must(s.group.term == term, "it still leads")
+
+		s.lasting(warnAndPause())
+		s.within(timeout*3/4, "the write is answered", s.req(s.a, s.incr(0)).answered)
+	})
+}

@@ -26,6 +26,7 @@ const (
 	StateLevel    Level = 8 // a group's state in snapshots and backups, if its last entry is [Level.Old]
 
 	CollectionLevel Level = 11 // the types of collection, their commands, and the kinds of reply that those give
+	WarningLevel    Level = 11 // a node warns its neighbours that it may pause
 	ArchiveLevel    Level = 11 // nodes give an archive their entries and its cuts
 )
 

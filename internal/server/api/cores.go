@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/front"
@@ -38,7 +39,9 @@ type cores struct {
 	now     int64         // the rank that was served last
 	lead    int64         // bytes that the smallest have had beyond their half
 
-	// With one or two processors, none is sure to be idle. The one core then rests now and then.
+	// With one or two processors, none is sure to be idle. The one core then rests now and then,
+	// and the node is told whenever work queues for it.
+	queued        atomic.Pointer[func()]
 	rests         bool
 	rested, given time.Time
 }
@@ -66,7 +69,15 @@ func (cs *cores) takeForPiece(size, whole int) {
 	w := &coreWaiter{size: int64(size), whole: int64(whole), rank: cs.now + int64(size), granted: make(chan struct{})}
 	cs.waiting = append(cs.waiting, w)
 	cs.mu.Unlock()
+	cs.warn()
 	<-w.granted
+	cs.warn()
+}
+
+func (cs *cores) warn() {
+	if queued := cs.queued.Load(); queued != nil && cs.rests {
+		(*queued)()
+	}
 }
 
 func (cs *cores) give() {
