@@ -1,14 +1,11 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/value"
-	"github.com/tallyhoe/verdict/internal/network/engine"
-	"github.com/tallyhoe/verdict/internal/settle"
 )
 
 // A Pool counts units that have no names, such as standing tickets, or those that one buyer may have.
@@ -90,10 +87,7 @@ func (c *Client) readReply(ctx context.Context, cmd *Command) (Value, error) {
 	w := c.newWaiter()
 	defer c.recycle(w)
 	w.items = w.one[:0]
-	w.wait(ctx, c.engine.Submit(cmd.slot, c.engine.Now(), cmp.Or(ctx.Err(), cmd.check()), func(r *engine.Request) {
-		r.Kind = settle.Read
-		r.Data = engine.Job{Body: cmd.body, Borrowed: true, Words: cmd.n, Items: 1, Whole: true, Caller: (*readWaiter)(w)}
-	}))
+	w.wait(ctx, c.startWholeRead(cmd, ctx.Err(), (*readWaiter)(w)))
 	if w.err != nil {
 		return Value{}, w.err
 	}

@@ -3,6 +3,7 @@ package e2e
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -23,6 +24,7 @@ import (
 //	extend ID token ms seat    reserve ID pool token n ms limit    cancel ID key   finish
 //	confirm ID token sold seat claim | unreserve ID pool token     id              follow prefix
 //	release ID token seat      refund ID pool n                    pool pool       map
+//	try token ms seat…         best ID token n ms prefix row…      bits | left prefix row…
 //	write ID command key word…
 //	fail key code, which gives the error of a script that fails with that code
 //
@@ -81,6 +83,8 @@ func (d *goDriver) call(line string) string {
 	case "pool":
 		p, _ := d.c.Pool(ctx, w[1])
 		return fmt.Sprint(p.Limit, p.Sold, p.Held)
+	case "try", "best", "bits", "left":
+		return d.seats(w)
 	case "cart":
 		return d.cart(w[1], w[2:])
 	case "fail":
@@ -132,6 +136,33 @@ func (d *goDriver) write(w []string) client.Outcome {
 	default:
 		return d.c.Cancel(ctx, w[2], id)
 	}
+}
+
+func (d *goDriver) seats(w []string) string {
+	ctx := d.t.Context()
+	number := func(i int) int { n, _ := strconv.Atoi(w[i]); return n }
+	orRefused := func(answer string, err error) string {
+		if err != nil {
+			return "refused"
+		}
+		return answer
+	}
+	switch section := (client.Section{Prefix: w[1], Rows: w[2:]}); w[0] {
+	case "try":
+		return describeOutcome(d.c.TryHold(ctx, w[3:], w[1], time.Duration(number(2))*time.Millisecond))
+	case "bits":
+		bits, err := d.c.SeatMap(ctx, section)
+		return orRefused(fmt.Sprintf("%x", bits), err)
+	case "left":
+		left, err := d.c.SeatsLeft(ctx, section)
+		return orRefused(fmt.Sprint(left), err)
+	}
+	var with []client.WriteOption
+	if id, err := client.ParseID(w[1]); err == nil {
+		with = append(with, client.WithID(id))
+	}
+	o := d.c.HoldBest(ctx, client.Section{Prefix: w[5], Rows: w[6:]}, w[2], number(3), time.Duration(number(4))*time.Millisecond, with...)
+	return cmp.Or(strings.Join(o.Seats(), " "), describeOutcome(o))
 }
 
 func (d *goDriver) cart(name string, items []string) string {

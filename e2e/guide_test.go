@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -15,11 +14,8 @@ func TestTheGuidesPrograms(t *testing.T) {
 	proxy := startSidecar(t, c)
 	guide := strings.NewReplacer("127.0.0.1:6400", proxy.addr, "127.0.0.1:7400", c.Addrs()[0]).Replace(textOf(t, "../docs/gateways.md"))
 	for language, command := range map[string]func(t *testing.T, source string) []string{
-		"python": func(t *testing.T, source string) []string {
-			dir := filepath.Dir(tempFile(t, "best.lua", string(bestSeats(t))))
-			return append([]string{"env", "-C", dir}, inPython(t, tempFile(t, "guide.py", source))...)
-		},
-		"js": func(t *testing.T, source string) []string { return inNode(t, tempFile(t, "guide.mjs", source)) },
+		"python": func(t *testing.T, source string) []string { return inPython(t, tempFile(t, "guide.py", source)) },
+		"js":     func(t *testing.T, source string) []string { return inNode(t, tempFile(t, "guide.mjs", source)) },
 		"go": func(t *testing.T, source string) []string {
 			return []string{"go", "run", tempFile(t, "guide.go", `package main
 import ("context"; "fmt"; "log"; "time"; "github.com/redis/go-redis/v9"; "github.com/tallyhoe/verdict/client"; "github.com/tallyhoe/verdict/clients/goredis")

@@ -36,6 +36,7 @@ var plainWrites = []string{
 	"zadd K2 1 a", "zincrby K2 1 a", "zrem K2 a; del K", "zpopmin K2; del K", "zpopmax K2; del K", "zmpop 1 K2 min; del K",
 	"zremrangebyrank K2 0 1; del K", "zremrangebyscore K2 0 1; del K", "zremrangebylex K2 - +; del K",
 	"zrangestore K K2 0 1", "zunionstore K 1 K2", "zinterstore K 1 K2", "zdiffstore K 1 K2",
+	"holdbest K ann 1 px 9000000 2-2",
 	"eval return(redis.call('del',KEYS[1])) 1 K", "eval_ro return(redis.call('get',KEYS[1])) 1 K; del K",
 	"multi; get K; del K; exec",
 	"watch K3; multi; del K; exec",

@@ -105,19 +105,10 @@ func scriptsAtProxy(t *testing.T) []int {
 	return late
 }
 
-// bestSeats returns the script in the gateway guide.
-func bestSeats(t *testing.T) client.Script {
-	guide, err := os.ReadFile("../docs/gateways.md")
-	must(t, err)
-	_, rest, _ := strings.Cut(string(guide), "```lua\n")
-	source, _, _ := strings.Cut(rest, "```")
-	return client.Script(source)
-}
-
 func TestBuyersSellOutTheBestSeatsByScript(t *testing.T) {
 	t.Parallel()
 	const rows, width, buyers = 20, 24, 200
-	c, script := dialLibrary(t, startCluster(t, withoutElections), client.Options{Timeout: testTimeout}), bestSeats(t)
+	c, script := dialLibrary(t, startCluster(t, withoutElections), client.Options{Timeout: testTimeout}), client.Script(textOf(t, "testdata/best.lua"))
 	var (
 		crowd  sync.WaitGroup
 		owners sync.Map

@@ -2,7 +2,7 @@
 import { readFileSync } from "node:fs";
 import { Connections, Refused, Trimmed, Unavailable, Unexecuted, slotOfKey } from "./connection.mjs";
 import { newId } from "./id.mjs";
-import { decode } from "./text.mjs";
+import { decode, encode } from "./text.mjs";
 
 export { once } from "./adapter.mjs";
 export { Refused, Trimmed, Unavailable, newId };
@@ -126,6 +126,45 @@ export class Verdict {
   hold(seats, token, ttlMs, options) {
     const forAny = ["MSETEX", seats.length, ...seats.flatMap((seat) => [seat, token]), "NX", "PX", ttlMs];
     return this.#call(seats.length === 1 ? ["SET", ...forAny.slice(2)] : forAny, forAny, options);
+  }
+
+  /**
+   * Is `hold` for a crowded show. It reads first, and if a seat is taken it is not applied, with the reason "taken".
+   * It takes no ID, since a write that is resumed could see its own hold. After "unknown", call `hold` with the outcome's ID.
+   * @param {string[]} seats @param {string} token @param {number} ttlMs @returns {Promise<Outcome>}
+   */
+  async tryHold(seats, token, ttlMs) {
+    const reason = await this.#proxy.ask("EXISTS", ...seats).then((taken) => taken && "taken", (e) => {
+      if (e instanceof Unavailable) return "not-ready";
+      throw e;
+    });
+    return reason ? { status: "not-applied", id: newId(), won: false, reason } : this.hold(seats, token, ttlMs);
+  }
+
+  /**
+   * Takes so many adjacent free seats, in the first of `rows` that has them. The result is their keys.
+   * The row "A:1-24" is the keys from prefix + "A:1" to prefix + "A:24". The prefix has a whole {tag}.
+   * @param {string} prefix @param {string[]} rows @param {string} token @param {number} seats @param {number} ttlMs @param {WriteOptions} [options]
+   */
+  holdBest(prefix, rows, token, seats, ttlMs, options) {
+    return this.write(["HOLDBEST", prefix, token, seats, "PX", ttlMs, ...rows], options);
+  }
+
+  /**
+   * Returns a bit for each seat of those rows, the highest of each byte first. It is 1 if the seat is taken.
+   * @param {string} prefix @param {string[]} rows @returns {Promise<Uint8Array>}
+   */
+  async seatMap(prefix, rows) {
+    const bits = encode(await this.#proxy.ask("SEATMAP", prefix, ...rows));
+    return Buffer.isBuffer(bits) ? bits : Buffer.from(String(bits));
+  }
+
+  /**
+   * Counts the free seats of those rows.
+   * @param {string} prefix @param {string[]} rows @returns {Promise<number>}
+   */
+  seatsLeft(prefix, rows) {
+    return this.#proxy.ask("SEATSLEFT", prefix, ...rows);
   }
 
   /**

@@ -78,7 +78,7 @@ final class Connection {
         return text.flip().toString();
     }
 
-    private static byte[] encode(String word) {
+    static byte[] encode(String word) {
         var bytes = new ByteArrayOutputStream();
         word.codePoints().forEach(c -> {
             if (c >= 0xdc80 && c <= 0xdcff) bytes.write(c);

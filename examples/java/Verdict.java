@@ -76,6 +76,26 @@ final class Verdict {
         return write(id, join(command, List.of("NX", "PX", ttlMs)));
     }
 
+    /** Is hold for a crowded show. It reads first, so it makes its own ID: a write that is resumed could see its own hold. */
+    Outcome tryHold(List<String> seats, String token, long ttlMs) {
+        try {
+            if ((Long) ask(join(List.of("EXISTS"), seats)) > 0) return new NotApplied(newId(), "taken");
+        } catch (Unavailable e) {
+            return new NotApplied(newId(), "not-ready");
+        }
+        return hold(newId(), seats, token, ttlMs);
+    }
+
+    /** Takes so many adjacent free seats, in the first of the rows, such as "A:1-24", that has them. The result is their keys. */
+    Outcome holdBest(String id, String prefix, List<String> rows, String token, int seats, long ttlMs) {
+        return write(id, join(List.of("HOLDBEST", prefix, token, seats, "PX", ttlMs), rows));
+    }
+
+    /** Returns a bit for each seat of the rows, the highest of each byte first. It is 1 if the seat is taken. */
+    byte[] seatMap(String prefix, List<String> rows) throws Unavailable {
+        return Connection.encode((String) ask(join(List.of("SEATMAP", prefix), rows)));
+    }
+
     Outcome extend(String id, String seat, String token, long ttlMs) {
         if (ttlMs <= 0) throw new IllegalArgumentException("a time to live must be above 0"); // PEXPIRE would free the seat
         return write(id, List.of("TXN", "IF", seat, "EQ", token, "THEN", "PEXPIRE", seat, ttlMs));

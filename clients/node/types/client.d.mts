@@ -37,6 +37,28 @@ export class Verdict {
      */
     hold(seats: string[], token: string, ttlMs: number, options?: WriteOptions): Promise<Outcome>;
     /**
+     * Is `hold` for a crowded show. It reads first, and if a seat is taken it is not applied, with the reason "taken".
+     * It takes no ID, since a write that is resumed could see its own hold. After "unknown", call `hold` with the outcome's ID.
+     * @param {string[]} seats @param {string} token @param {number} ttlMs @returns {Promise<Outcome>}
+     */
+    tryHold(seats: string[], token: string, ttlMs: number): Promise<Outcome>;
+    /**
+     * Takes so many adjacent free seats, in the first of `rows` that has them. The result is their keys.
+     * The row "A:1-24" is the keys from prefix + "A:1" to prefix + "A:24". The prefix has a whole {tag}.
+     * @param {string} prefix @param {string[]} rows @param {string} token @param {number} seats @param {number} ttlMs @param {WriteOptions} [options]
+     */
+    holdBest(prefix: string, rows: string[], token: string, seats: number, ttlMs: number, options?: WriteOptions): Promise<Outcome>;
+    /**
+     * Returns a bit for each seat of those rows, the highest of each byte first. It is 1 if the seat is taken.
+     * @param {string} prefix @param {string[]} rows @returns {Promise<Uint8Array>}
+     */
+    seatMap(prefix: string, rows: string[]): Promise<Uint8Array>;
+    /**
+     * Counts the free seats of those rows.
+     * @param {string} prefix @param {string[]} rows @returns {Promise<number>}
+     */
+    seatsLeft(prefix: string, rows: string[]): Promise<number>;
+    /**
      * Gives seats of one tag a new time to live, if `token` holds them all.
      * @param {string[]} seats @param {string} token @param {number} ttlMs @param {WriteOptions} [options]
      */

@@ -78,6 +78,33 @@ class Verdict:
         for_any: list[Word] = ["MSETEX", len(pairs) // 2, *pairs, "NX", "PX", ttl_ms]
         return self._call(["SET", *for_any[2:]] if len(pairs) == 2 else for_any, for_any, id)
 
+    def try_hold(self, seats: Seats, token: str, ttl_ms: int) -> Outcome:
+        """Is `hold` for a crowded show. It reads first, and if a seat is taken it is NotApplied, with the reason "taken".
+
+        It takes no ID, since a write that is resumed could see its own hold. After Unknown, call `hold` with the outcome's ID.
+        """
+        try:
+            if self._proxy.ask("EXISTS", *(seats := _each(seats))):
+                return NotApplied(new_id(), "taken")
+        except Unavailable:
+            return NotApplied(new_id(), "not-ready")
+        return self.hold(seats, token, ttl_ms)
+
+    def hold_best(self, prefix: str, rows: Seats, token: str, seats: int, ttl_ms: int, *, id: str | None = None) -> Outcome:
+        """Takes so many adjacent free seats, in the first of `rows` that has them. The result is their keys.
+
+        The row "A:1-24" is the keys from prefix + "A:1" to prefix + "A:24". The prefix has a whole {tag}.
+        """
+        return self.write("HOLDBEST", prefix, token, seats, "PX", ttl_ms, *_each(rows), id=id)
+
+    def seat_map(self, prefix: str, rows: Seats) -> bytes:
+        """Returns a bit for each seat of those rows, the highest of each byte first. It is 1 if the seat is taken."""
+        return self._proxy.encode(self._proxy.ask("SEATMAP", prefix, *_each(rows)))
+
+    def seats_left(self, prefix: str, rows: Seats) -> int:
+        """Counts the free seats of those rows."""
+        return self._proxy.ask("SEATSLEFT", prefix, *_each(rows))
+
     def extend(self, seats: Seats, token: str, ttl_ms: int, *, id: str | None = None) -> Outcome:
         """Gives seats of one tag a new time to live, if `token` holds them all."""
         if ttl_ms <= 0:  # PEXPIRE would free them

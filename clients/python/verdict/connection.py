@@ -86,6 +86,10 @@ class Connections:
             raise reply
         return reply
 
+    def encode(self, reply: str) -> bytes:
+        """Returns the bytes that a reply was decoded from."""
+        return self._settings.get_encoder().encode(reply)
+
     def deadline(self) -> float:
         """Returns until when a call that begins now is tried."""
         return time.monotonic() + self._timeout

@@ -5,8 +5,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Makes the calls that e2e/driver_test.go describes. */
 final class Driver {
@@ -33,6 +35,12 @@ final class Driver {
         switch (w[0]) {
             case "id": return id;
             case "hold": return v.hold(id, List.of(w).subList(4, w.length), w[2], Long.parseLong(w[3]));
+            case "try": return v.tryHold(List.of(w).subList(3, w.length), w[1], Long.parseLong(w[2]));
+            case "best":
+                var best = v.holdBest(id, w[5], List.of(w).subList(6, w.length), w[2], Integer.parseInt(w[3]), Long.parseLong(w[4]));
+                return best instanceof Verdict.Committed o && o.result() instanceof List<?> keys ? String.join(" ", keys.stream().map(Object::toString).toList()) : best;
+            case "bits": return HexFormat.of().formatHex(v.seatMap(w[1], List.of(w).subList(2, w.length)));
+            case "left": return v.ask(Stream.concat(Stream.of("SEATSLEFT"), Stream.of(w).skip(1)).toList());
             case "extend": return v.extend(id, w[4], w[2], Long.parseLong(w[3]));
             case "confirm": return v.confirm(id, w[4], w[2], w[3]);
             case "release": return v.release(id, w[3], w[2]);

@@ -14,6 +14,10 @@ async function follow(prefix) {
 const calls = {
   id: newId,
   hold: (id, token, ms, ...seats) => v.hold(seats, token, +ms, { id }),
+  try: (token, ms, ...seats) => v.tryHold(seats, token, +ms),
+  best: (id, token, n, ms, prefix, ...rows) => v.holdBest(prefix, rows, token, +n, +ms, { id }).then((o) => (o.won ? o.result.join(" ") : o)),
+  bits: (prefix, ...rows) => v.seatMap(prefix, rows).then((bits) => bits.toString("hex")),
+  left: (prefix, ...rows) => v.seatsLeft(prefix, rows).then(String),
   extend: (id, token, ms, seat) => v.extend([seat], token, +ms, { id }),
   confirm: (id, token, sold, seat) => v.confirm([seat], token, sold, { id }),
   release: (id, token, seat) => v.release([seat], token, { id }),

@@ -26,6 +26,15 @@ def call(words):
             return new_id()
         case ["hold", id, token, ms, *seats]:
             return v.hold(seats, token, int(ms), id=id)
+        case ["try", token, ms, *seats]:
+            return v.try_hold(seats, token, int(ms))
+        case ["best", id, token, n, ms, prefix, *rows]:
+            o = v.hold_best(prefix, rows, token, int(n), int(ms), id=id)
+            return " ".join(o.result) if o.won else o
+        case ["bits", prefix, *rows]:
+            return v.seat_map(prefix, rows).hex()
+        case ["left", prefix, *rows]:
+            return v.seats_left(prefix, rows)
         case ["extend", id, token, ms, seat]:
             return v.extend(seat, token, int(ms), id=id)
         case ["confirm", id, token, sold, seat]:

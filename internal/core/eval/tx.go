@@ -22,7 +22,7 @@ type Tx struct {
 
 	words    [][]byte // of the calls under way
 	copies   []byte   // of keys and values in effects
-	holdName []byte   // or a row's key
+	holdName []byte   // or a row's key, or the stem of seats
 	encoded  []byte   // a head, or a row's value
 	opened   []*Collection
 	draws    uint64 // of random numbers

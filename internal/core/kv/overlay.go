@@ -30,6 +30,7 @@ type Overlay struct {
 	holds      pendingHolds
 	rows       RowChanges
 	refusals   pendingRefusals
+	seats      seatCache
 }
 
 const (
@@ -47,7 +48,7 @@ func (o *Overlay) Reset(s *State) {
 	o.young.empty()
 	o.old.empty()
 	o.holds.reset()
-	o.rows = RowChanges{}
+	o.rows, o.seats = RowChanges{}, seatCache{}
 	o.state, o.clocks, o.version, o.applied = s, s.clocks, s.keys.version, 0
 	o.lost = s.sealed || s.keys.salt == 0 || !s.keys.creations.kept
 	o.unsure, o.refusals = o.lost, pendingRefusals{}
@@ -148,6 +149,7 @@ func (o *Overlay) Do(e *effect.Effect) {
 		o.GiveUp()
 		return
 	}
+	o.seats.forget(e.Key)
 	o.young.put(e.Key, hashOf(e.Key, o.state.outcomes.seed), k.After(*e, o.version), o.index)
 }
 

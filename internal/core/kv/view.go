@@ -16,6 +16,9 @@ type View interface {
 	// Get returns key's present state. Its Value is good until the next change, and must not be modified.
 	Get(key []byte) Key
 
+	// Taken returns the bits of those seats whose keys are present.
+	Taken(Seats) uint64
+
 	// RowKeys returns the keys of the rows in r, and of those that the changes add there. They come in no order, and
 	// some may be repeated or absent. They are good until the next change.
 	RowKeys(r HashRange, changes *RowChanges) [][]byte

@@ -155,6 +155,7 @@ func TestNoCommandRepeatedToItsLimitDoesUnboundedWork(t *testing.T) {
 		"zadd z # #;zrange z 0 -1;zrevrange z 0 -1;zrangebyscore z 0 #;zrevrangebyscore z # 0;zrangebylex z - +;zrevrangebylex z + -",
 		"zadd z # #;zscan z 0 count 9999 match x", "zadd z # #;zrandmember z -9999", "zadd z # #;zunion 2 z z;zinter 2 z z;zdiff 2 z z;zintercard 2 z z",
 		"zadd z # #;zrangestore k z 0 -1;zunionstore k 2 z z;zinterstore k 2 z z;zdiffstore k 1 z",
+		"seatmap {a} 1-16384", "seatsleft {a}#: 1-16384", "holdbest {a}#: t 1024 px 99 1-16384",
 		"eval return(redis.call('pexpire',KEYS[1],99)) 1 big", "eval_ro return(redis.call('strlen',KEYS[1])) 1 big",
 	}
 	for _, c := range syntax.Commands {

@@ -60,9 +60,17 @@ const (
 	Reasons // one more than the last
 )
 
+// Taken is the reason of a hold that a client has not sent, because it saw a seat taken. No node gives it, so it is not among the Reasons.
+const Taken Reason = 255
+
 var reasonNames = [...]string{"", "term-closed", "no-leader", "overloaded", "cut-off", "cancelled", "change-pending", "change-invalid", "change-unsafe", "sealed", "no-room", "late"}
 
-func (r Reason) String() string { return name(reasonNames[:], r) }
+func (r Reason) String() string {
+	if r == Taken {
+		return "taken"
+	}
+	return name(reasonNames[:], r)
+}
 
 func name[T ~uint8](names []string, v T) string {
 	if int(v) < len(names) {
