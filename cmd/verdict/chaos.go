@@ -82,6 +82,8 @@ The faults are %v.`, chaos.Faults()),
 	f.IntVar(&cfg.Rate, "rate", 60_000, "operations a second to offer")
 	f.StringSliceVar(&cfg.Faults, "faults", nil, "faults to use (default: all)")
 	f.StringVar(&cfg.UpgradeFrom, "upgrade-from", "", "begin with this earlier `binary`, and run the faults twice: during an upgrade with a rollback, and after it")
+	// --archive also checks every cut against the history. It is off because it adds an archiver and restores to the run, and
+	// excludes --upgrade-from. Give it after a change to the archive or the log. See journal/245-a-continuous-backup.md.
 	f.BoolVar(&cfg.Archive, "archive", false, "keep an archive meanwhile, and end by restoring and checking it")
 	f.Int64Var(&maxDiskGiB, "max-disk", 10, "GiB that the folder may grow to; checking briefly needs the history's size again")
 	f.StringSliceVar(&expect, "expect", nil, "checks that must see a relevant case (default: all that the default faults exercise)")

@@ -37,6 +37,8 @@ Any connection makes a Redis that is at its maxmemory evict keys. Use --rdb for 
 	r, f := newRemote(cmd), cmd.Flags()
 	var from importSource
 	replace := f.Bool("replace", false, "overwrite keys that Verdict has already")
+	// --surplus keep or delete lets an import succeed though Verdict has other keys. Both are off because such a key may be a sale, or
+	// a stale hold. Keep them to merge sources, and delete them after a rehearsal. See journal/230-an-import-that-checks-itself.md.
 	surplus := f.String("surplus", string(redisimport.ReportSurplus), "the `action` for keys that Verdict alone has: report, keep or delete")
 	f.IntVar(&from.DB, "db", 0, "import only this `database`; needed if any but 0 has keys, unless the URL names one")
 	f.StringArrayVar(&from.files, "rdb", nil, "read this RDB `file`, and no running Redis; for a Redis Cluster, give the flag for each master's")

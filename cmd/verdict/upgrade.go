@@ -33,6 +33,8 @@ an answer from most nodes, and the others follow when they start with this relea
 	}
 	r := newSlowRemote(cmd, 2*time.Minute)
 	var req server.FinalizeRequest
+	// --gone lets folders from before level 10 be finalized without most nodes. It is off because a node that is only cut off
+	// would be pinned for good. Give it to salvage a cluster whose other nodes are lost. See journal/212-no-client-below-level-10.md.
 	cmd.Flags().StringSliceVar(&req.Gone, "gone", nil, "lost `nodes` that finalize need not count, for folders from before level 10")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		var u server.Upgrade

@@ -22,8 +22,10 @@ import (
 )
 
 var (
-	only   = flag.String("only", "", "run only the jobs whose names match this `regexp`")
-	keep   = flag.String("keep", "", "keep each job's output in this `folder`")
+	only = flag.String("only", "", "run only the jobs whose names match this `regexp`")
+	keep = flag.String("keep", "", "keep each job's output in this `folder`")
+	// -record keeps later runs short. It is off because it changes a tracked file. Give it to a whole
+	// run on a quiet machine, once long tests have been added. See journal/237-ci-in-lanes.md.
 	record = flag.Bool("record", false, "update "+timesFile+", by which the longest jobs start first")
 )
 
