@@ -19,18 +19,20 @@ const Taken = outcome.Taken
 //
 // It takes no ID, since a write that is resumed could see its own hold. After Unknown, call HoldAll [WithID].
 func (c *Client) TryHold(ctx context.Context, seats []string, token string, ttl time.Duration) Outcome {
+	began := time.Now()
 	reply, err := c.readReply(ctx, new(Command).exists(asBytes(seats)))
 	if err != nil || reply.N > 0 {
 		return unsent(err)
 	}
-	return c.HoldAll(ctx, seats, token, ttl)
+	read := time.Since(began)
+	return c.HoldAll(ctx, seats, token, ttl).after(read)
 }
 
 // StartIfFree is [Client.TryHold] with a callback, as for [Client.Start], and for any write that needs those seats to be free.
 func (c *Client) StartIfFree(seats [][]byte, write *Command, done func(Outcome)) {
 	l := looks.Get().(*look)
 	body := append(l.write.body[:0], write.body...)
-	l.client, l.done, l.write = c, done, *write
+	l.client, l.done, l.write, l.began = c, done, *write, time.Now()
 	l.write.body = body
 	w := c.newWaiter()
 	defer c.recycle(w)
@@ -50,6 +52,7 @@ type look struct {
 	client *Client
 	write  Command
 	done   func(Outcome)
+	began  time.Time
 }
 
 var looks = sync.Pool{New: func() any { return new(look) }}
@@ -58,12 +61,25 @@ func (l *look) Finished(r engine.Report, items []Item) {
 	if r.Err != nil || wholeReply(r, items).N > 0 {
 		l.done(unsent(r.Err))
 	} else {
-		l.client.Start(&l.write, l.done)
+		done, read := l.done, time.Since(l.began)
+		l.client.Start(&l.write, func(o Outcome) { done(o.after(read)) })
 	}
 	if cap(l.write.body) <= keptCommand {
 		l.client, l.done = nil, nil
 		looks.Put(l)
 	}
+}
+
+// after returns o with its times counted from the start of a read that took so long before the write.
+func (o Outcome) after(read time.Duration) Outcome {
+	if o.FirstVerdict > 0 {
+		o.FirstVerdict += read
+	}
+	if o.SlowestAttempt != (Attempt{}) {
+		o.SlowestAttempt.Sent += read
+		o.SlowestAttempt.Ended += read
+	}
+	return o
 }
 
 // unsent is the outcome of a write whose read has found a seat taken, or has failed with err.

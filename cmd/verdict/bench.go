@@ -79,7 +79,7 @@ func (b *bench) addFlags(cmd *cobra.Command) {
 	f.SortFlags = false
 	f.StringVar(&b.localDir, "local", "", "`folder` of a running 'verdict local': take its addresses and keys, and measure its CPU and memory")
 
-	f.StringVar(&b.Name, "workload", b.Name, "flash-sale, even (the same load on every group), hot-group (all on one) or on-sale (one show opens)")
+	f.StringVar(&b.Name, "workload", b.Name, "flash-sale, even (the same load on every group), hot-group (all on one), on-sale (one show opens) or crowded (the same, with TryHold and maps as bits)")
 	f.IntVar(&b.Keys, "keys", b.Keys, "keys in the store, which are the sold seats")
 	f.IntVar(&b.Sections, "sections", b.Sections, "sections, each a hash tag; fewer if keys are few")
 	f.Float64Var(&b.Skew, "skew", b.Skew, "Zipf exponent of the sections' popularity; for even, the default is 0")
@@ -146,10 +146,13 @@ func (b *bench) configure(cmd *cobra.Command) (err error) {
 	if b.clock != "" && b.record == "" {
 		return errors.New("--clock is for a history; give --record too")
 	}
+	if b.Name == load.Crowded && b.plain {
+		return errors.New("the workload crowded uses calls of the Go client; with --plain, use on-sale")
+	}
 	if b.Name == load.Even && !given("skew") {
 		b.Skew = 0
 	}
-	if mix := b.OnSaleMix(); b.Name == load.OnSale {
+	if mix := b.OnSaleMix(); b.HasShows() {
 		if !given("reads-per-write") {
 			b.ReadsPerWrite = mix.ReadsPerWrite
 		}
@@ -260,8 +263,8 @@ func (b *bench) run(ctx context.Context, out, progress io.Writer) (err error) {
 func noteUnserved(w io.Writer, c load.Counts) error {
 	if unserved := c.Unknown + c.Failed + c.Unanswered + c.Dropped; unserved > 0 {
 		fmt.Fprintf(w, "no answer was wrong, but %s of %s operations were not served, and %s of those were never answered\n",
-			load.Commas(unserved), load.Commas(unserved+c.Served+c.Committed), load.Commas(c.Unanswered))
-		if c.Unanswered > 0 || c.Served+c.Committed == 0 {
+			load.Commas(unserved), load.Commas(unserved+c.Served+c.Committed+c.Taken), load.Commas(c.Unanswered))
+		if c.Unanswered > 0 || c.Served+c.Committed+c.Taken == 0 {
 			return exitCode(load.ExitUnanswered)
 		}
 	}

@@ -45,7 +45,9 @@ The faults are %v.`, chaos.Faults()),
 			if err != nil {
 				return err
 			}
-			if expect == nil && cfg.Faults == nil {
+			if expect == nil && cfg.Seats {
+				cfg.Check.Expect = []check.Check{check.Seats}
+			} else if expect == nil && cfg.Faults == nil {
 				cfg.Check.Expect = check.All()
 				if cfg.Cluster.Nodes == 5 {
 					cfg.Check.Expect = check.All(check.Membership)
@@ -73,6 +75,7 @@ The faults are %v.`, chaos.Faults()),
 		},
 	}
 	f := cmd.Flags()
+	f.BoolVar(&cfg.Seats, "seats", false, "in place of the usual load, use rows of seats, and holds that read first")
 	f.StringVar(&cfg.Cluster.Dir, "dir", "", "empty folder for the cluster and the history (default: a temporary one)")
 	f.IntVar(&cfg.Cluster.Nodes, "nodes", 6, "nodes; with only five, no replica is moved")
 	f.IntVar(&cfg.Cluster.Groups, "groups", 64, "consensus groups")

@@ -30,6 +30,9 @@ func (b *buyer) next() (args []string, write bool) {
 	if b.IntN(5) < 2 {
 		return b.section.write(b), true
 	}
+	if b.section.rows {
+		return b.tag.readRows(b.oneOf("SEATMAP", "SEATSLEFT")), false
+	}
 	if b.section.pool && b.IntN(2) == 0 {
 		return []string{"POOL", b.tag.pool()}, false
 	}
@@ -138,6 +141,9 @@ func (b *buyer) seen(i int) string {
 
 // learn remembers the seats that a read showed.
 func (b *buyer) learn(args []string, result []history.Item) {
+	if b.section.rows {
+		return
+	}
 	for i, key := range args[1:] {
 		seat := int(key[len(key)-1] - 'a')
 		if seat >= seats || i >= len(result) || result[i].Type != history.BulkType {

@@ -45,6 +45,7 @@ type Config struct {
 	Check    check.Options
 	Progress io.Writer
 
+	Seats   bool // all buyers use rows of seats, and holds that read first
 	Archive bool // keep one, and end by restoring it; see [archiveCheck]
 
 	UpgradeFrom string // an earlier release's binary to begin with; the faults then come twice, see [run.upgrade]
@@ -76,6 +77,9 @@ func Run(ctx context.Context, cfg Config) (*Result, error) {
 	}
 	if cfg.Archive && cfg.UpgradeFrom != "" {
 		return nil, errors.New("an earlier release may have no archive; ask for one or for an upgrade")
+	}
+	if cfg.Seats && cfg.UpgradeFrom != "" {
+		return nil, errors.New("an earlier release may have no rows of seats; ask for those or for an upgrade")
 	}
 	deck, err := deckOf(cfg.Faults, cfg.Cluster.Nodes > replicas)
 	if err != nil {

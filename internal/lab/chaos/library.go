@@ -19,7 +19,9 @@ type libraryBuyer struct {
 }
 
 func (b *libraryBuyer) act() {
-	if args, write := b.next(); write {
+	if b.section.rows && b.IntN(4) == 0 {
+		b.tryHold()
+	} else if args, write := b.next(); write {
 		b.write(args)
 	} else {
 		b.read(args)
@@ -38,6 +40,10 @@ func (b *libraryBuyer) read(args []string) {
 	ctx, cancel := b.callContext()
 	defer cancel()
 	op := &history.Op{Args: args, Call: history.Now()}
+	if b.section.rows {
+		b.readRows(ctx, op)
+		return
+	}
 	found, err := make([]client.Item, 1), error(nil)
 	var pool client.Pool
 	switch args[0] {
@@ -81,22 +87,27 @@ func readResult(verb string, found []client.Item) (result []history.Item) {
 }
 
 func (b *libraryBuyer) write(args []string) {
-	cmd := command(args)
-	do := func(options ...client.WriteOption) client.Outcome {
-		return b.call(&history.Op{Form: history.Library, Args: args}, func(ctx context.Context) client.Outcome {
-			return b.client.Do(ctx, cmd, options...)
-		})
-	}
 	var o client.Outcome
 	if b.IntN(2) == 0 {
-		o = do()
+		o = b.do(args)
 	} else {
-		o = do(client.Once())
+		o = b.do(args, client.Once())
 		if o.Status == client.NotApplied && b.IntN(2) == 0 {
-			o = do(client.WithFreshID(o.ID))
+			o = b.do(args, client.WithFreshID(o.ID))
 		}
 	}
+	b.settle(args, o)
+}
 
+func (b *libraryBuyer) do(args []string, options ...client.WriteOption) client.Outcome {
+	cmd := command(args)
+	return b.call(&history.Op{Form: history.Library, Args: args}, func(ctx context.Context) client.Outcome {
+		return b.client.Do(ctx, cmd, options...)
+	})
+}
+
+// settle follows up a write whose outcome so far is o, until that is definite.
+func (b *libraryBuyer) settle(args []string, o client.Outcome) {
 	key, id := keyOf(args), o.ID
 	for (o.Status == client.Unknown || o.Status == client.Open) && !errors.Is(o.Err, client.ErrExpired) && b.ctx.Err() == nil {
 		switch term := o.Term; {
@@ -109,7 +120,7 @@ func (b *libraryBuyer) write(args []string) {
 				return b.client.Cancel(ctx, key, id)
 			})
 		default:
-			o = do(client.WithID(id))
+			o = b.do(args, client.WithID(id))
 		}
 	}
 }

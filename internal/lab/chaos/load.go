@@ -59,6 +59,10 @@ func startLoad(ctx context.Context, r *run) (*load, error) {
 		}
 		l.libraries = append(l.libraries, c)
 	}
+	styles := styles
+	if r.Seats {
+		styles = rowStyles
+	}
 	sections := max(len(styles), int(float64(r.Rate)*beat.Seconds()/opsPerBeat+1))
 	for i := range sections {
 		s := &section{number: i, style: styles[i%len(styles)], opened: time.Now()}
@@ -105,6 +109,9 @@ func (l *load) record(op *history.Op) {
 		if it.Type == history.BulkType {
 			recorded.Result[i] = history.Bulk([]byte(it.Text))
 		}
+	}
+	if op.Answer == history.Served && op.Args[0] == "SEATMAP" {
+		recorded.Result = history.Bits([]byte(op.Result[0].Text))
 	}
 	l.history.Record(&recorded)
 	l.answers[op.Answer].Add(1)
@@ -154,6 +161,9 @@ func (l *load) readBack(ctx context.Context) error {
 				ops := []*history.Op{{Args: t.readSeats("MGET")}, {Args: []string{"GETV", t.counter()}}, {Args: []string{"GETV", t.text()}}}
 				if s.pool {
 					ops = append(ops, &history.Op{Args: []string{"POOL", t.pool()}})
+				}
+				if s.rows {
+					ops = append(ops, &history.Op{Args: t.readRows("SEATMAP")})
 				}
 				for _, op := range ops {
 					op.Final = true

@@ -29,6 +29,7 @@ type style struct {
 	write func(*buyer) []string
 	plain bool // some writes go without REQ, and so have no position
 	pool  bool // it has one
+	rows  bool // its seats are numbered
 }
 
 var styles = []style{

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"math"
 	"slices"
+
+	"github.com/tallyhoe/verdict/internal/lab/history"
 )
 
 // What the witness cannot explain is a violation of Linearizable. To say which
@@ -23,6 +25,7 @@ func (w *witness) blameWrite(e *event, before []cell) {
 	blame(Versions, e.has(isVersion))
 	blame(Transactions, e.isTransaction())
 	blame(Scripts, e.isScript())
+	blame(Seats, onRows(e.op))
 	text := fmt.Sprintf("a write's result does not follow from the writes before it:\n%v", e)
 	for i, key := range e.keys {
 		tl := w.timelines[key]
@@ -66,6 +69,7 @@ func (w *witness) blameRead(e *event, in window) {
 	}
 	text := fmt.Sprintf("no cut from %d to %d explains a read:\n%v", in.lo, in.hi, e)
 	blamed := map[Check]bool{Linearizable: true, Expiry: w.firstCut(e, timeless, in) >= 0}
+	blamed[Seats] = onRows(e.op) || e.op.Reason == history.Taken
 	alone := 0 // tests that some cut explains
 	for _, t := range e.tests {
 		key := e.keys[t.key]

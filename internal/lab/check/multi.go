@@ -26,7 +26,7 @@ func (p *parser) multi() {
 			part.result, results = results[:n], results[n:]
 		}
 		part.whole()
-		if len(args) > 0 && slices.Contains([]string{"MULTI", "EVAL", "GETV", "POOL"}, args[0]) { // whose replies have no fixed length
+		if len(args) > 0 && slices.Contains([]string{"MULTI", "EVAL", "GETV", "POOL", "HOLDBEST", "SEATMAP"}, args[0]) { // whose replies have no fixed length
 			part.err = errSyntax
 		}
 		p.err = cmp.Or(p.err, part.err)
@@ -54,7 +54,9 @@ func (p *parser) abandon(failed bool) {
 func (e *event) isScript() bool { return e != nil && e.op.Args[0] == "EVAL" }
 
 // isTransaction is the same for a transaction that was executed, or may have been.
-func (e *event) isTransaction() bool { return e != nil && e.parts != nil && !e.isScript() }
+func (e *event) isTransaction() bool {
+	return e != nil && e.parts != nil && !e.isScript() && !onRows(e.op)
+}
 
 // itemsOf returns how many items of a transaction's result belong to one of its commands.
 func itemsOf(args []string) int {

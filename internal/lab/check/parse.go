@@ -74,6 +74,12 @@ func (p *parser) command(verb string) {
 		p.collections()
 	case "MULTI", "EVAL":
 		p.multi()
+	case "HOLDBEST":
+		p.holdBest()
+	case "SEATMAP":
+		p.seatMap()
+	case "SEATSLEFT":
+		p.seatsLeft()
 	case "DEL":
 		p.del()
 	case "INCR", "DECR", "INCRBY", "DECRBY":
@@ -390,8 +396,10 @@ func (p *parser) int() int64 {
 }
 
 // key reads a key, and returns its place among the action's keys.
-func (p *parser) key() int {
-	n := p.number(p.word())
+func (p *parser) key() int { return p.keyNamed(p.word()) }
+
+func (p *parser) keyNamed(name string) int {
+	n := p.number(name)
 	if i := slices.Index(p.keys, n); i >= 0 {
 		return i
 	}

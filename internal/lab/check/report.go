@@ -36,6 +36,7 @@ const (
 	Scripts
 	Feed
 	Collections
+	Seats
 	numChecks
 )
 
@@ -64,12 +65,13 @@ var checks = [numChecks]struct{ name, cases string }{
 	Scripts:         {"scripts", "scripts"},
 	Feed:            {"feed", "changes compared with their writes"},
 	Collections:     {"collections", "operations on collections"},
+	Seats:           {"seats", "operations on rows, and holds that saw a seat taken"},
 }
 
-// All returns every check but the given ones, and but Collections, for which the load of chaos has no cases.
+// All returns every check but the given ones, and but Collections and Seats, for which the usual load of chaos has no cases.
 func All(except ...Check) (all []Check) {
 	for c := range numChecks {
-		if c != Collections && !slices.Contains(except, c) {
+		if c != Collections && c != Seats && !slices.Contains(except, c) {
 			all = append(all, c)
 		}
 	}

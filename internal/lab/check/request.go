@@ -37,6 +37,9 @@ func (s *slot) settle(r *request) []notAppliedWrite {
 		if !isAttempt(op) {
 			continue
 		}
+		if op.Answer == history.NotApplied && op.Reason == history.Taken {
+			s.addTaken(op)
+		}
 		if op.Term != 0 {
 			s.saw(Fence, 1)
 		}
@@ -48,6 +51,7 @@ func (s *slot) settle(r *request) []notAppliedWrite {
 	}
 
 	if answer := s.agreed(r); answer != nil {
+		s.sameSeats(r, answer)
 		live = s.committed(r, answer, live)
 	} else if len(live) > 0 {
 		s.add(&event{span: span{s.span(live[0]).call, never}, op: live[0]})

@@ -77,7 +77,7 @@ func named(name string) (id history.ID) {
 }
 
 func setAnswer(op *history.Op, words []string) {
-	if words[0] == "cancelled" {
+	if words[0] == "cancelled" || words[0] == history.Taken {
 		op.Answer, op.Reason = history.NotApplied, words[0]
 		return
 	}

@@ -172,6 +172,9 @@ func (s *slot) countCases() {
 		if e.isTransaction() {
 			s.saw(Transactions, 1)
 		}
+		if onRows(e.op) {
+			s.saw(Seats, 1)
+		}
 		if e.isHold() {
 			s.saw(OneOwner, 1)
 		}

@@ -51,7 +51,7 @@ func (op *Op) IsRead() bool {
 		return false
 	}
 	switch op.Args[0] {
-	case "GET", "MGET", "EXISTS", "TTL", "PTTL", "STRLEN", "GETV", "POOL", "CHANGES", CollectionRead:
+	case "GET", "MGET", "EXISTS", "TTL", "PTTL", "STRLEN", "GETV", "POOL", "SEATMAP", "SEATSLEFT", "CHANGES", CollectionRead:
 		return true
 	}
 	return false

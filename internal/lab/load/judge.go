@@ -40,6 +40,7 @@ func (s *Sale) judgeRead(c *Call) {
 	for i, seat := range c.seats.all() {
 		seen, known := c.marks[i].seen, c.marks[i].known
 		switch owner := s.ledger.owner(seat, known, c.finished); {
+		case seen == someone:
 		case owner != absent && seen != owner && c.phase == auditing:
 			s.wrong(lost, seat, "a read saw %v, though %v had it", seen, owner)
 		case owner != absent && seen != owner:

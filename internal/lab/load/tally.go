@@ -19,7 +19,8 @@ type Counts struct {
 	Served     int64 `json:"served"`
 	Committed  int64 `json:"committed"`
 	Won        int64 `json:"won"`
-	Holds      int64 `json:"holds"` // that committed
+	Holds      int64 `json:"holds"`           // that committed, or saw a seat taken
+	Taken      int64 `json:"taken,omitempty"` // the latter
 	HoldsWon   int64 `json:"holds_won"`
 	NotApplied int64 `json:"not_applied"` // writes told so at least once, and then retried
 
@@ -44,6 +45,7 @@ func (c *Counts) add(d *Counts) {
 	c.Committed += d.Committed
 	c.Won += d.Won
 	c.Holds += d.Holds
+	c.Taken += d.Taken
 	c.HoldsWon += d.HoldsWon
 	c.NotApplied += d.NotApplied
 	c.Unknown += d.Unknown

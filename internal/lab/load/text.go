@@ -22,9 +22,10 @@ func (r *Result) String() string {
 	line("done", "%s ops/s: %s writes, %s reads", Commas(r.OpsPerSecond), Commas(r.WritesPerSecond), Commas(r.ReadsPerSecond))
 	line("writes", "%.0f%% won; %.0f bytes of values each; %s were not applied at first, %s unknown",
 		100*r.WonShare, ratio(t.ValuesSent, t.Committed)*float64(w.ValueSize), Commas(t.NotApplied), Commas(t.Unknown))
-	line("holds", "%s a second; %.0f%% won", Commas(ratio(float64(t.Holds), r.Duration.Seconds())), 100*ratio(t.HoldsWon, t.Holds))
+	line("holds", "%s a second; %.0f%% won%s", Commas(ratio(float64(t.Holds), r.Duration.Seconds())), 100*ratio(t.HoldsWon, t.Holds),
+		either(t.Taken > 0, fmt.Sprintf("; %.0f%% saw a seat taken, and sent no write", 100*ratio(t.Taken, t.Holds)), ""))
 	line("reads", "%.1f seats each; %.0f%% of those had a value", ratio(t.SeatsRead, t.Served), 100*r.FoundShare)
-	sendDelay := ratio(t.SendDelaySum, t.Served+t.Committed+t.Unknown+t.Failed) / 1000
+	sendDelay := ratio(t.SendDelaySum, t.Served+t.Committed+t.Taken+t.Unknown+t.Failed) / 1000
 	line("generator", "%.1f cores; sent %.2f ms after the due time on average",
 		ratio(r.Cost.GeneratorCPU, r.Duration.Seconds()), sendDelay)
 	if r.Cost.ServerCPU > 0 {

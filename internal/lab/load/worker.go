@@ -128,7 +128,7 @@ func (w *worker) collect() {
 func (w *worker) review(c *Call) {
 	if c.succeeded() {
 		w.sale.judge(c)
-	} else {
+	} else if !c.answer.taken() {
 		w.failure = c.answer
 	}
 	if c.phase == auditing {
@@ -171,7 +171,11 @@ func (w *worker) record(c *Call, a Answer, end moment) {
 		op.Held = &c.held
 	}
 	if id := c.laterID.Load(); id != nil {
-		op.ID = *id
+		op.Form, op.ID = history.Library, *id
+	}
+	if w.sale.readsBits(c.order) {
+		section := w.sale.venue.sectionOf(c.seats)
+		op.Args = []string{"SEATMAP", section.Prefix, section.Rows[0]}
 	}
 	if a.Kind == history.Served {
 		op.Result = c.items

@@ -41,6 +41,9 @@ func (s *sim) crowd(size int) {
 		if s.collections && s.chance(0.5) {
 			kinds = []buyer{(*sim).collect}
 		}
+		if s.rows {
+			kinds = []buyer{(*sim).takeBestSeats}
+		}
 		pick(s.rand, kinds...)(s, pick(s.rand, s.groups...).id)
 	}
 }
