@@ -37,6 +37,8 @@ var plainWrites = []string{
 	"zremrangebyrank K2 0 1; del K", "zremrangebyscore K2 0 1; del K", "zremrangebylex K2 - +; del K",
 	"zrangestore K K2 0 1", "zunionstore K 1 K2", "zinterstore K 1 K2", "zdiffstore K 1 K2",
 	"holdbest K ann 1 px 9000000 2-2",
+	"xadd K2 * a 1", "xgroup create K2 g 0 mkstream", "xdel K2 1; del K", "xtrim K2 maxlen 0; del K", "xsetid K2 1; del K", "xack K2 g 1; del K",
+	"xreadgroup group g c streams K2 >; del K", "xclaim K2 g c 0 1; del K", "xautoclaim K2 g c 0 0; del K",
 	"eval return(redis.call('del',KEYS[1])) 1 K", "eval_ro return(redis.call('get',KEYS[1])) 1 K; del K",
 	"multi; get K; del K; exec",
 	"watch K3; multi; del K; exec",

@@ -202,26 +202,37 @@ func (t *Tx) changeRow(e effect.Effect) (had bool) {
 // copyCollection gives key a copy of k, which has rows.
 func (t *Tx) copyCollection(key []byte, k kv.Key) {
 	h := effect.HeadOf(k.Value)
-	from, to := t.rank(effect.Position{Part: effect.PartOf(h.ID, 0, false)}), t.rank(effect.Position{Part: effect.PartOf(h.ID+1, 0, false)})
-	if !t.mayChange(to - from) {
-		return
+	from, to := t.rowsOf(h.ID)
+	if t.mayChange(to - from) {
+		h.ID = t.copyRows(t.fetchRows(nil, from, to), k.Deadline)
+		k.Value = h.Append(nil)
+		t.replace(key, k)
 	}
-	var rows []kv.Row
-	for before := -1; len(rows) > before && from+len(rows) < to; {
+}
+
+// rowsOf returns the ranks between which all rows of a collection lie.
+func (t *Tx) rowsOf(id uint64) (from, to int) {
+	return t.rank(effect.Position{Part: effect.PartOf(id, 0, false)}), t.rank(effect.Position{Part: effect.PartOf(id+1, 0, false)})
+}
+
+// fetchRows appends the rows from one rank up to another.
+func (t *Tx) fetchRows(rows []kv.Row, from, to int) []kv.Row {
+	for before := -1; len(rows) > before && from < to; from += len(rows) - before {
 		before = len(rows)
-		rows = t.appendRows(rows, from+len(rows), to-from-len(rows))
+		rows = t.appendRows(rows, from, to-from)
 	}
+	return rows
+}
+
+// copyRows returns the ID of a new collection, which has copies of the rows.
+func (t *Tx) copyRows(rows []kv.Row, deadline int64) (id uint64) {
 	t.add(effect.Effect{Kind: effect.TakeToken})
-	h.ID = t.version()
-	for _, row := range rows {
-		if t.stopped() {
-			return
-		}
-		t.putRow(row.Part.In(h.ID), effect.MemberOfRow(row.Key, row.Value))
+	id = t.version()
+	for i := 0; i < len(rows) && !t.stopped(); i++ {
+		t.putRow(rows[i].Part.In(id), effect.MemberOfRow(rows[i].Key, rows[i].Value))
 	}
-	if k.Deadline != 0 {
-		t.setEnding(h.ID, k.Deadline)
+	if deadline != 0 {
+		t.setEnding(id, deadline)
 	}
-	k.Value = h.Append(nil)
-	t.replace(key, k)
+	return id
 }

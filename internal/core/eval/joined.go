@@ -6,10 +6,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/value"
 )
 
-func init() {
-	row := &functions[syntax.Joined.Number]
-	row.name, row.run = []byte(syntax.Joined.Name), joined
-}
+func init() { defineRow(syntax.Joined, joined) }
 
 // joined is [syntax.Joined]. It leaves out the queries after about a megabyte of answers, or as much work.
 func joined(t *Tx, args [][]byte) value.Value {

@@ -106,7 +106,7 @@ func (t *thread) fromReply(v value.Value) any {
 	case value.Bytes, value.Double:
 		t.allocate(len(v.Body))
 		return string(v.Body)
-	case value.Array, value.Map, value.Set, value.Pairs:
+	case value.Array, value.Map, value.Set, value.Pairs, value.Keyed:
 		tb := t.newTable(0)
 		for e := range v.Elements() {
 			t.allocate(3 * valueSize)

@@ -86,7 +86,7 @@ func TestCollectionsAreForecastAndSaved(t *testing.T) {
 					e = e.With(outcome.NewID(now, g.Uint64(), g.Uint64()), collectionWrite(g))
 				}
 				stamp := kv.Stamp{Time: now, Floor: now - 2000, Full: g.IntN(20) == 0, MarksSums: true, Level: cluster.NewestLevel}
-				if seed%2 == 1 && g.IntN(30) == 0 { // which leaves the leader only an estimate
+				if seed%2 == 1 && g.IntN(30) == 0 && tw.decided > 0 { // which leaves the leader only an estimate, to the end
 					stamp.Short = room.Outcomes
 				}
 				e.SetStamp(stamp)

@@ -156,6 +156,8 @@ func TestNoCommandRepeatedToItsLimitDoesUnboundedWork(t *testing.T) {
 		"zadd z # #;zscan z 0 count 9999 match x", "zadd z # #;zrandmember z -9999", "zadd z # #;zunion 2 z z;zinter 2 z z;zdiff 2 z z;zintercard 2 z z",
 		"zadd z # #;zrangestore k z 0 -1;zunionstore k 2 z z;zinterstore k 2 z z;zdiffstore k 1 z",
 		"seatmap {a} 1-16384", "seatsleft {a}#: 1-16384", "holdbest {a}#: t 1024 px 99 1-16384",
+		"xadd s * f #;xlen s;xrange s - +;xrevrange s + -;xread streams s 0", "xadd s # f #;xdel s #;xsetid s #;xtrim s maxlen 9", "xadd s * f #;xgroup create s # 0;xinfo stream s full",
+		"xgroup create s g 0 mkstream;xadd s * f #;xreadgroup group g c streams s >;xpending s g - + 9999;xautoclaim s g # 0 0 count 9999;xclaim s g c 0 1;xack s g 1",
 		"eval return(redis.call('pexpire',KEYS[1],99)) 1 big", "eval_ro return(redis.call('strlen',KEYS[1])) 1 big",
 	}
 	for _, c := range syntax.Commands {

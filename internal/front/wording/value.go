@@ -79,6 +79,8 @@ func AppendValue(dst []byte, v resp.Version, reply value.Value) []byte {
 		return AppendValue(dst, v, syntax.FromOldArray(reply.Body))
 	case value.Double:
 		return v.AppendDouble(dst, reply.Body)
+	case value.Keyed:
+		return appendKeyed(dst, v, reply)
 	case value.Array, value.Map, value.Set, value.Pairs:
 		dst = startAggregate(dst, v, reply.Kind, count(reply.Elements()))
 		paired, first := reply.Kind == value.Pairs && v == resp.V3, true
@@ -101,6 +103,19 @@ func AppendValue(dst []byte, v resp.Version, reply value.Value) []byte {
 		return AppendFailure(dst, "ERR this node cannot show the reply; upgrade it")
 	}
 	return resp.AppendError(dst, reply.Message())
+}
+
+func appendKeyed(dst []byte, v resp.Version, reply value.Value) []byte {
+	if v != resp.V3 {
+		return AppendValue(dst, v, value.WithBody(value.Array, reply.Body))
+	}
+	dst = v.AppendMap(dst, count(reply.Elements()))
+	for pair := range reply.Elements() {
+		for e := range pair.Elements() {
+			dst = AppendValue(dst, v, e)
+		}
+	}
+	return dst
 }
 
 func startAggregate(dst []byte, v resp.Version, kind value.Kind, elements int) []byte {

@@ -21,6 +21,9 @@ type Family struct {
 	Forms, OddForms []string
 	Words           map[string]func(*rand.Rand) []string
 
+	// TimedForms are Forms whose effects depend on a clock, so that Valkey cannot judge them.
+	TimedForms []string
+
 	Dump     string // the form that reads all of a key
 	Commands map[string]Command
 }
@@ -35,7 +38,7 @@ type Command struct {
 }
 
 // All has every family.
-var All = []*Family{keys, hashes, sortedSets}
+var All = []*Family{keys, hashes, sortedSets, streams}
 
 // Lookup returns the command with that name, in upper case. Its Run is nil if there is none.
 func Lookup(name string) Command {
@@ -51,7 +54,7 @@ func Lookup(name string) Command {
 type Generator struct {
 	*rand.Rand
 	Keys []string
-	Odd  bool // it also draws OddForms
+	Odd  bool // it draws OddForms in place of TimedForms
 
 	// Lifetimes are those that PEXPIRE may give, in milliseconds.
 	Lifetimes []int64
@@ -75,6 +78,8 @@ func (g Generator) Command() []string {
 	form := oneOf(g.Rand, f.Forms...)
 	if g.Odd && g.IntN(8) == 0 {
 		form = oneOf(g.Rand, f.OddForms...)
+	} else if timed := len(f.TimedForms); !g.Odd && timed > 0 && g.IntN(len(f.Forms)+timed) < timed {
+		form = oneOf(g.Rand, f.TimedForms...)
 	}
 	return g.Expand(f, form, g.Keys[key])
 }

@@ -61,6 +61,8 @@ const (
 	Pairs  // likewise in turn, as members and their scores; RESP3 has an array for each pair
 	Double // the body is its text
 
+	Keyed // arrays of a key and its value; RESP3 shows them as one map
+
 	kinds
 )
 
@@ -98,12 +100,14 @@ func ArrayOf(elements ...Value) Value {
 }
 
 // IsAggregate reports whether a Value of kind k has [Value.Elements].
-func (k Kind) IsAggregate() bool { return k == Array || k == Map || k == Set || k == Pairs }
+func (k Kind) IsAggregate() bool {
+	return k == Array || k == Map || k == Set || k == Pairs || k == Keyed
+}
 
 // BodySize returns the size of the body that goes with h.
 func (h Head) BodySize() int64 {
 	switch h.Kind {
-	case OldArray, Bytes, Array, Status, Error, Map, Set, Pairs, Double:
+	case OldArray, Bytes, Array, Status, Error, Map, Set, Pairs, Double, Keyed:
 		return h.N
 	}
 	return 0

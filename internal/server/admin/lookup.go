@@ -66,7 +66,7 @@ func describe(r value.Head) string {
 		return fmt.Sprint(r.N)
 	case value.NilArray:
 		return "nil, because a watched key had changed"
-	case value.Array, value.OldArray, value.Bytes, value.Status, value.Map, value.Set, value.Pairs, value.Double:
+	case value.Array, value.OldArray, value.Bytes, value.Status, value.Map, value.Set, value.Pairs, value.Double, value.Keyed:
 		return "it was executed, and FATE shows its reply"
 	}
 	return "an error; nothing changed"

@@ -1,0 +1,21 @@
+package syntax
+
+import (
+	"github.com/tallyhoe/verdict/internal/model/command"
+	"github.com/tallyhoe/verdict/internal/model/value"
+)
+
+// A Block says how a command in the general form waits until it has something to give. Package front runs the command
+// again whenever one of its keys has changed. The core never waits, so in a transaction or a script the command runs once.
+type Block struct {
+	Millis  int64                  // for how long; 0 is for ever
+	IsEmpty func(value.Value) bool // whether a reply is one to wait after. The last such is given when the time is up.
+
+	// A write must have a Probe, so that waiting logs nothing: a read that gives the write's reply if that would be empty.
+	// A read may have one, whose first reply gives Fix the query to run from then on.
+	Probe command.Query
+	Fix   func(q command.Query, probed value.Value) command.Query
+
+	// Line is set if the command takes what it finds. Of those that wait on one key in the same line, a change wakes only the first.
+	Line string
+}
