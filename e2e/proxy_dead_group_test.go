@@ -17,6 +17,31 @@ func TestADeadGroupHoldsUpNothingAtTheProxy(t *testing.T) {
 	t.Run("the only replica frozen", func(t *testing.T) { checkDeadGroup(t, 1, (*local.Node).Pause, (*local.Node).Resume) })
 }
 
+// The library has read neither reply when it loses its connection, so it sends both writes again.
+func TestAPipelineThatIsResentAfterAnOutageKeepsItsOrder(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, local.Config{Nodes: 1, Groups: 1})
+	node, p := c.Nodes()[0], startSidecar(t, c, "--timeout", "1s")
+	gateway := dial(t, p.addr)
+	gateway.store("k", "free")
+	node.Pause()
+	eventually(t, "the proxy finds the group down", func() bool {
+		gateway.do("GET", "k")
+		return strings.Contains(p.page("/metrics"), "verdict_proxy_groups_down 1\n")
+	})
+	held, sold := newID(), newID()
+	gateway.expectError("NOTREADY", "ONCE", held, "SET", "k", "held")
+	node.Resume()
+	eventually(t, "a later write is served", func() bool {
+		sold = newID()
+		return gateway.do("ONCE", sold, "SET", "k", "sold") == "OK"
+	})
+	again := dial(t, c.Addrs()[0])
+	again.expectError("NOTAPPLIED", "ONCE", held, "SET", "k", "held")
+	again.expect("OK", "ONCE", sold, "SET", "k", "sold")
+	same(t, again.served("GET", "k"), "sold")
+}
+
 func checkDeadGroup(t *testing.T, replicas int, stop, restore func(*local.Node)) {
 	c := startCluster(t, local.Config{Nodes: 4, Groups: 8, Replicas: replicas})
 	lost := c.Nodes()[2:]

@@ -34,6 +34,7 @@ type Call struct {
 	state      callState
 	incomplete bool  // it has yet to fetch a response
 	once       bool  // its write has ONCE
+	unleased   bool  // its write has REQ, and may follow one with ONCE
 	tag        int64 // its number on a tagged connection, or 0
 	one        [1]request.Request
 
@@ -91,10 +92,19 @@ func (k *Call) Request() *request.Request { return &k.Reqs[0] }
 
 func (k *Call) kind() request.Kind { return k.Request().Kind }
 
+// isLike reports whether the two may run in one round.
+func (k *Call) isLike(other *Call) bool {
+	return k.kind() == other.kind() && k.unleased == other.unleased
+}
+
 // Finished implements [request.Owner].
 // Of a burst of calls, only the first wakes the driver.
 func (k *Call) Finished(*request.Request) {
-	if p := k.pipeline; p.finished.push(k) {
+	p := k.pipeline
+	if r := k.Request(); k.once && k.state == running && k.Slot != NoSlot && !r.Skipped && !decided(r) {
+		p.openIDs.add(r.Group, k.Slot, r.ID) // here, before the Cluster goes on to the next write
+	}
+	if p.finished.push(k) {
 		p.driver.Wake()
 	}
 }
@@ -132,9 +142,9 @@ func (k *Call) begin(batch []*request.Request) []*request.Request {
 }
 
 // dismiss finishes k without running it.
-func (k *Call) dismiss() {
+func (k *Call) dismiss(f Form) {
 	r := k.Request()
-	k.state, k.form, r.Refused, r.Skipped = running, dismissedForm, true, false
+	k.state, k.form, r.Refused, r.Skipped = running, f, true, false
 	k.Finished(r)
 }
 

@@ -102,6 +102,9 @@ func (p *Pipeline) shed(k *Call) {
 	default:
 		k.form = overloadedForm
 	}
+	if k.once {
+		p.LeaveOpen(k.Slot, k.Request().ID)
+	}
 	p.env.Gate.shed.Add(1)
 	k.Slot, k.Values, k.Reserve = NoSlot, 0, 0
 	p.answer(k)

@@ -92,6 +92,9 @@ func (p *Pipeline) Advance(now time.Duration, inputOver bool) (recheck bool) {
 // Post charges what the connection holds and does not use, of which the driver has some, and brings the budget up to date.
 func (p *Pipeline) Post(spare int) {
 	spare += p.Out.spare() + (p.mostCalls-p.calls)*tableCost + len(p.loads)*groupLoadCost + len(p.open.byGroup)*openReadCost + p.repeats.Size()
+	if p.openIDs.used {
+		spare += int(p.openIDs.count.Load()) * openIDCost
+	}
 	p.Account.spare = int64(spare)
 	p.Account.post()
 }

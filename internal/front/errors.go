@@ -16,6 +16,7 @@ const (
 	errLate          syntax.Failure = "NOTREADY late: this write may have waited over 400 ms through a pause, an outage, or a hang-up (which a half-close right behind it looks like), so this node did not execute it; send it again if it is still wanted"
 	errCancelled     syntax.Failure = "NOTREADY cancelled: this write could not commit in time, as in the backlog after an election, so this node did not execute it; send it again if it is still wanted"
 	errCutOff        syntax.Failure = "NOTREADY no-leader: this node is cut off from the key's group, and did not execute the write; try another node"
+	errBehindOpen    syntax.Failure = "NOTREADY an earlier write with ONCE on this slot has no outcome yet, so this command was not executed; send it again, with the same ID"
 	ErrRefused       syntax.Failure = "REFUSED this node cannot confirm that it is current; try another node"
 	errUnknown       syntax.Failure = "UNKNOWN the write may or may not take effect, most likely because this node is cut off; with REQ you could ask another"
 	errSealed        syntax.Failure = "SEALED this cluster is being salvaged and takes no more writes, so the command was not executed; use its successor"

@@ -62,7 +62,7 @@ func (o *slotOrder) hasRoom() bool { return o.backlog < MaxBacklog }
 func (o *slotOrder) enter(k *Call) bool {
 	l, exists := o.queues[k.Slot]
 	if exists {
-		l.open = l.open && l.tail.kind() == k.kind()
+		l.open = l.open && l.tail.isLike(k)
 		l.tail.nextInSlot, l.tail = k, k
 	} else {
 		l = slotQueue{head: k, tail: k, open: true}
@@ -124,7 +124,7 @@ func (o *slotOrder) repeat(k *Call) round {
 // releaseAlike releases the calls at the head, as far as they are of one kind.
 func (l *slotQueue) releaseAlike() round {
 	k := l.head
-	for kind := k.kind(); k != nil && k.kind() == kind && k.state != truncated; k = k.nextInSlot {
+	for ; k != nil && k.isLike(l.head) && k.state != truncated; k = k.nextInSlot {
 		l.running++
 	}
 	l.open = k == nil
@@ -156,5 +156,5 @@ func (l *slotQueue) releaseSequence() round {
 // fitsSequence reports whether k is a read, or a write that may be tried again and is no EXEC or WATCH.
 func (k *Call) fitsSequence() bool {
 	r := k.Request()
-	return r.Kind == request.Read || r.Kind == request.Write && !r.FailFast && r.Since == 0 && r.Write.CanBePart()
+	return r.Kind == request.Read || r.Kind == request.Write && !r.FailFast && !k.unleased && r.Since == 0 && r.Write.CanBePart()
 }

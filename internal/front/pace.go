@@ -18,6 +18,8 @@ type Relay interface {
 	Unserved(g cluster.GroupID) time.Duration
 	// Elected returns how long ago g's leader became known.
 	Elected(g cluster.GroupID) time.Duration
+	// Down reports whether g is known to be down. See [Outage].
+	Down(g cluster.GroupID) bool
 	ElectionTimeout() time.Duration
 }
 

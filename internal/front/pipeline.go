@@ -33,6 +33,8 @@ type Pipeline struct {
 	Broken         bool          // replies can no longer be sent
 	Revoked        atomic.Bool   // no more calls are run
 
+	MustEnd bool // the driver is to read no further command
+
 	ID      int64
 	Account Account
 	Out     Output
@@ -73,6 +75,8 @@ type Pipeline struct {
 	window, scriptWindow Window
 	delay                Delay
 	repeats              Repeats
+	openIDs              openIDs
+	blind                bool // an ID was left open, and its slot is not known
 
 	intake    intake
 	guess     guess
@@ -157,11 +161,12 @@ func (p *Pipeline) run(l round) {
 	switch {
 	case p.env.Dismissing.Load() || p.withdrawn || p.Revoked.Load():
 		for k := range l.calls {
-			k.dismiss()
+			k.dismiss(dismissedForm)
 		}
 	case l.sequence:
 		parts := make([]*request.Request, 0, l.n)
 		for k := range l.calls {
+			p.guardOrder(k) // which refuses no part
 			parts = k.begin(parts)
 			if k.kind() != request.Write {
 				k.Request().Query.SetLimit(k.Reserve)
@@ -170,7 +175,11 @@ func (p *Pipeline) run(l round) {
 		p.batch = append(p.batch, request.Sequence(parts))
 	default:
 		for k := range l.calls {
-			p.batch = k.begin(p.batch)
+			if p.guardOrder(k) {
+				p.batch = k.begin(p.batch)
+			} else {
+				k.dismiss(behindOpenForm)
+			}
 		}
 	}
 }

@@ -29,4 +29,4 @@ func (s *groupSet) add(g cluster.GroupID) {
 	(*s)[g/64] |= 1 << (g % 64)
 }
 
-func (s groupSet) has(g cluster.GroupID) bool { return s[g/64]&(1<<(g%64)) != 0 }
+func (s groupSet) has(g cluster.GroupID) bool { return int(g/64) < len(s) && s[g/64]&(1<<(g%64)) != 0 }

@@ -25,11 +25,12 @@ func (p *Pipeline) StartWrite(k *Call, a Attempt) {
 	r := k.Request()
 	r.Kind, r.Group, r.Write = request.Write, p.GroupOf(k.Slot), k.Buf
 	r.ID, r.FailFast, r.Term, r.Since = a.ID, a.FailFast, a.Term, a.Since
+	p.openIDs.used = p.openIDs.used || (a.Once || k.once) && !p.tagged
 	switch {
 	case a.Once:
 		r.Lease, k.form, k.once = p.newLease(), onceForm, true
 	case !a.ID.IsZero():
-		p.namesWrites = true
+		p.namesWrites, k.unleased = true, p.openIDs.used && r.Write.Kind() != command.Void
 	case r.Write.Kind() == command.Watch: // which changes no key
 	case p.repeatsAbandoned(r.Write):
 		k.Recycle()
@@ -97,5 +98,6 @@ func (p *Pipeline) End(now time.Duration, abandoned bool) {
 	}
 	p.repeats.Forget()
 	p.repeats = Repeats{} // which takes no memory
+	p.openIDs.used = false
 	p.Post(0)
 }

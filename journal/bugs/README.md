@@ -566,4 +566,4 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [vault-1. An archiver reported cuts that no restore found](vault-1-an-archiver-reported-cuts-that-no-restore-found.md)
 - [vault-2. An import took half of an append-only file](vault-2-an-import-took-half-of-an-append-only-file.md)
 - [resend-1. A copy of a committed transaction got `EXECABORT`](resend-1-a-false-execabort.md)
-- [resend-2. A resent pipeline of `ONCE` can change its order](resend-2-a-resent-pipeline-changes-its-order.md) **open**
+- [resend-2. A resent pipeline of `ONCE` can change its order](resend-2-a-resent-pipeline-changes-its-order.md)

@@ -16,10 +16,11 @@ import (
 )
 
 // sentWrites has every write that a node was given, by its hash. Transactions that differ only in their watches share one.
+// Cancellations are left out, since each has the hash of its write.
 type sentWrites map[command.Hash][]command.Write
 
 func (s sentWrites) note(w command.Write) {
-	if len(w) > 0 && !slices.ContainsFunc(s[w.Hash()], func(known command.Write) bool { return bytes.Equal(known, w) }) {
+	if len(w) > 0 && w.Kind() != command.Void && !slices.ContainsFunc(s[w.Hash()], func(known command.Write) bool { return bytes.Equal(known, w) }) {
 		s[w.Hash()] = append(s[w.Hash()], bytes.Clone(w))
 	}
 }

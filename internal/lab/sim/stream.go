@@ -219,7 +219,11 @@ func (st *stream) receive(replies []byte) {
 		st.replies[i] = reply
 	}
 	if len(st.replies) == len(st.batch.commands) {
-		st.end()
+		if b := st.batch; b.prefix == "ONCE" && b.resends { // as if its library had yet to read them
+			st.lose()
+		} else {
+			st.end()
+		}
 		st.port.closed = true
 	}
 }

@@ -2,7 +2,7 @@ package sim
 
 // connectionBugs are those of package front. Only the script of connections reaches them.
 var connectionBugs = []bug{
-	{"a read passes a write on its slot", "front/order.go", []string{"l.open = l.open && l.tail.kind() == k.kind()", ""}},
+	{"a read passes a write on its slot", "front/order.go", []string{"l.open = l.open && l.tail.isLike(k)", ""}},
 	{"a round does not wait for the last", "front/order.go", []string{"if l.running == 0 && l.head.state != truncated {", "if l.running <= 1 && l.head.state == held {"}},
 	{"a write passes a truncated read", "front/order.go", []string{
 		"l.head != nil && l.head.state == answered;", "l.head != nil && (l.head.state == answered || l.head.state == truncated);",

@@ -82,7 +82,10 @@ func (c *connections) judge() {
 		for i, o := range b.commands {
 			c.judgeCopies(b, i, logs[o.key])
 		}
-		c.judgeOrder(b.streams[0], logs)
+		c.judgeOrder(b.streams[0], logs, false)
+		if b.prefix == "ONCE" && len(b.streams) > 1 {
+			c.judgeOrder(b.streams[1], logs, true)
+		}
 		c.judgeHangUp(b)
 	}
 }
@@ -146,15 +149,16 @@ func (c *connections) copyIsKnown(b *batch) bool {
 	return known
 }
 
-// judgeOrder checks that the commands which a first copy had answers for took effect in their order, on each key.
-func (c *connections) judgeOrder(st *stream, logs map[string]string) {
+// judgeOrder checks that the commands which a copy had answers for took effect in their order, on each key.
+// The reads of a resent copy are made anew, and so may see any write of the first.
+func (c *connections) judgeOrder(st *stream, logs map[string]string, resent bool) {
 	if st.tagged {
 		return
 	}
 	lengths := map[string]int{} // as the latest of them left or saw it
 	for i, o := range st.batch.commands {
 		t := st.told(i)
-		if !t.ran || o.key == "" {
+		if !t.ran || o.key == "" || resent && o.token == "" {
 			continue
 		}
 		before, after := len(t.value.Text), len(t.value.Text)

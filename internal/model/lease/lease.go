@@ -39,13 +39,21 @@ type Client interface {
 	Seen(sent, now time.Duration) time.Duration
 }
 
+// A Revocable is a Client whose leases can be ended at once, however young they are.
+type Revocable interface {
+	Client
+	// Revoked may be called from any goroutine, and does not block.
+	Revoked() bool
+}
+
 // Held reports whether l is a lease, ended or not.
 func (l Lease) Held() bool { return l.Client != nil }
 
 // Deadline returns when l ends unless it is renewed after now, given the contact on its way to the leader.
 func (l Lease) Deadline(now time.Duration, c Contact) time.Duration {
+	r, revocable := l.Client.(Revocable)
 	switch {
-	case l.Sent < c.Lapsed:
+	case l.Sent < c.Lapsed || revocable && r.Revoked():
 		return Past
 	case now-l.Sent < Beat/2: // not worth asking the client
 		return l.Sent + Bound

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"github.com/tallyhoe/verdict/internal/front"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/model/syntax"
 )
@@ -14,6 +15,7 @@ import (
 type onceID struct {
 	outcome.ID
 	writes bool // the command is a write or an EXEC
+	slot   int  // of that, once it is known
 }
 
 // cutOnce returns the command without its prefix. One that is malformed stays, and [once] says why.
@@ -26,7 +28,7 @@ func (ss *session) cutOnce(args [][]byte) [][]byte {
 			ss.once.ID, args = id, args[2:]
 		}
 	}
-	ss.once.writes = false
+	ss.once.writes, ss.once.slot = false, front.NoSlot
 	if !ss.once.IsZero() && len(args) > 0 {
 		s := named(args[0])
 		ss.once.writes = s != nil && (s.txn != nil || s.name == "exec")
@@ -56,6 +58,7 @@ func slotOfUnknownScript(s *spec, args [][]byte) (slot int, err error) {
 
 // refuseEveryCopy is for the write that is being executed, which has ONCE.
 func (c *conn) refuseEveryCopy(slot int, why failure) error {
+	c.once.slot = slot
 	err := c.needNode()
 	if err == nil {
 		c.Pipeline.RefuseEveryCopy(slot, c.once.ID, why)

@@ -46,6 +46,9 @@ func (b *backend) Elected(g cluster.GroupID) time.Duration {
 	return b.upstream.Now() - b.upstream.Elected(g)
 }
 
+// Down implements [front.Relay].
+func (b *backend) Down(g cluster.GroupID) bool { return b.upstream.Down(g) }
+
 // ElectionTimeout implements [front.Relay].
 func (b *backend) ElectionTimeout() time.Duration { return b.upstream.ElectionTimeout() }
 
