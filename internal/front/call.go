@@ -53,6 +53,7 @@ type Call struct {
 	began    time.Duration // when it was last run
 
 	bundle *bundle // if other reads have joined it
+	waiter *waiter // while it may block
 
 	queued      bool
 	nextInQueue *Call

@@ -20,6 +20,8 @@ type Driver interface {
 
 	// Lease returns the lease for the command that is being executed.
 	Lease() lease.Lease
+	// Present returns a lease that begins now, and whether the client is not known to have gone or to have ended its input.
+	Present() (l lease.Lease, there bool)
 	// Unseen returns for how long the client has been out of sight. Any goroutine may call it.
 	Unseen() time.Duration
 	// AwaitSign waits for the client's machine to take the replies so far, and reports false if the client has gone.
@@ -116,6 +118,7 @@ type Wait struct {
 	Room      bool          // it has been denied some
 	Due       time.Duration // how long after the last election it stops waiting for that, or 0
 	Responses int           // calls that have yet to fetch theirs
+	Parked    bool          // its first call waits for a key to change
 	Head      bool          // the next reply is not ready
 	Large     bool          // that is a read whose answer did not fit, and nothing runs on its slot
 }
@@ -123,6 +126,7 @@ type Wait struct {
 // Waits is for an observer.
 func (p *Pipeline) Waits() Wait {
 	w := Wait{Credit: p.intake.waitingSince != 0, Turn: !p.slots.hasRoom(), Room: p.shortage.latest > 0, Responses: p.lacking.Len(), Head: p.queue.head != nil}
+	w.Parked = len(p.waiters) > 0 && p.waiters[0].waiter.stage == parked
 	w.Large = p.headIsTruncated() && p.slots.isStill(p.queue.head.Slot)
 	if p.shortage.due != 0 {
 		w.Due = p.shortage.due - p.env.lastElection.Load().at

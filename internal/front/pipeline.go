@@ -58,6 +58,7 @@ type Pipeline struct {
 	taken       []*Call      // the last that were taken from finished
 	uncollected []*Call      // the end of that
 	queue       callQueue    // calls whose replies go in order: all, or if tagged only the truncated, and the incomplete until they fetch
+	waiters     []*Call      // that may block
 	lacking     list.List    // the incomplete calls that have yet to start their fetches
 
 	headAt        int64 // the replies before the head of the queue are sent when out.sent has come to this
@@ -229,6 +230,10 @@ func (p *Pipeline) headIsTruncated() bool {
 
 // collect takes k back from the Cluster.
 func (p *Pipeline) collect(k *Call) {
+	if k.waiter != nil && k.waiter.stage != acting {
+		p.resume(k)
+		return
+	}
 	if k.state == fetching {
 		k.state, k.incomplete = ready, false
 		if k.canComplete() {
@@ -279,6 +284,7 @@ func (p *Pipeline) collect(k *Call) {
 // settle sends a call that has stopped running on its way.
 func (p *Pipeline) settle(k *Call) {
 	switch {
+	case k.waiter != nil && k.state == answered && p.waitsOn(k):
 	case k.Slot != NoSlot:
 		p.run(p.slots.leave(k))
 	case k.state == truncated && k.bundle != nil:

@@ -36,11 +36,13 @@ type Shared struct {
 	elections    elections
 	lastElection atomic.Pointer[election]
 	pools        pools
+	lines        lines
 }
 
 // Options do not change while there are pipelines.
 type Options struct {
-	Clock           func() time.Duration // is positive, and never goes back
+	Clock           func() time.Duration                      // is positive, and never goes back
+	After           func(time.Duration, func()) (stop func()) // calls a function later, with no mutex held
 	Proxy           bool
 	Timeout         time.Duration // that a proxy's Cluster allows each request
 	ElectionTimeout time.Duration // while the map has none
@@ -52,6 +54,7 @@ type Options struct {
 func (e *Shared) SetUp(o Options, memory int64) {
 	e.Options, e.Stints.Memory = o, &e.Budget.All
 	e.Gate.SetUp(flow.Trust)
+	e.lines.env, e.lines.lookouts = e, map[cluster.GroupID]*lookout{}
 	b := &e.Budget
 	b.Total = min(max(cmp.Or(memory, serverBudget), leastBudget), serverBudget)
 	b.PerConn, b.StallAfter, b.MaxWait = min(ConnBudget, b.Total/2), stallAfter, maxRoomWait

@@ -15,6 +15,10 @@ func (p *Pipeline) admit(k *Call) {
 
 // Start admits a call that has requests, and runs it when its slot allows.
 func (p *Pipeline) Start(k *Call) {
+	if k.waiter != nil {
+		p.startWaiter(k)
+		return
+	}
 	if !p.awaitCredit(k) {
 		p.shed(k)
 		return

@@ -12,6 +12,7 @@ func (p *Pipeline) Withdraw() {
 		return
 	}
 	p.withdrawn, p.Broken = true, true
+	p.InterruptWaiters()
 	for g := range cluster.GroupID(64 * len(p.usedGroups)) {
 		if p.usedGroups.has(g) {
 			p.batch = append(p.batch, request.Withdrawal(g, p.ID))

@@ -32,7 +32,7 @@ func (p *Pipeline) StartWrite(k *Call, a Attempt) {
 	case !a.ID.IsZero():
 		p.namesWrites, k.unleased = true, p.openIDs.used && r.Write.Kind() != command.Void
 	case r.Write.Kind() == command.Watch: // which changes no key
-	case p.repeatsAbandoned(r.Write):
+	case k.waiter == nil && p.repeatsAbandoned(r.Write): // a long wait is no sign of a slow pipeline
 		k.Recycle()
 		p.ReplyFailure(errResent)
 		return

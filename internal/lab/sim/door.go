@@ -25,7 +25,7 @@ type door struct {
 func newDoor(p *process) *door {
 	s := p.n.s
 	d := &door{p: p, latest: new(cluster.Map)}
-	d.SetUp(front.Options{Clock: d.now, Proxy: s.chance(0.4), Timeout: 12 * timeout, ElectionTimeout: timeout, Orderly: true}, 0)
+	d.SetUp(front.Options{Clock: d.now, After: d.after, Proxy: s.chance(0.4), Timeout: 12 * timeout, ElectionTimeout: timeout, Orderly: true}, 0)
 	d.Budget.PerConn = pick[int64](s.rand, 8<<10, 64<<10, d.Budget.PerConn)
 	d.Gate.SetUp(pick(s.rand, 16, flow.Trust))
 	d.noteViews()
@@ -39,6 +39,23 @@ func newDoor(p *process) *door {
 }
 
 func (d *door) now() time.Duration { return 1 + d.p.n.s.now - d.p.started }
+
+// after calls f in d's process, once that is not paused.
+func (d *door) after(wait time.Duration, f func()) (stop func()) {
+	stopped := false
+	var fire func()
+	fire = func() {
+		switch {
+		case stopped || !d.alive():
+		case d.p.paused:
+			d.p.n.s.after(timeout/8, fire)
+		default:
+			f()
+		}
+	}
+	d.p.n.s.after(wait, fire)
+	return func() { stopped = true }
+}
 
 // leaseNow reads the process's clock of leases, also between its turns.
 func (d *door) leaseNow() time.Duration {

@@ -25,7 +25,9 @@ type port struct {
 	date     time.Duration   // of the input that is being executed
 	hungUp   time.Duration   // when its client did, by the clock of leases; or 0
 	closed   bool            // the end of the input has arrived
+	closedAt time.Duration   // when it did, after a hang-up
 	firstRun time.Duration   // when its first write was executed
+	parked   time.Duration   // when a command was first seen to wait for a key
 
 	resume   func() (struct{}, bool)
 	stop     func()
@@ -97,8 +99,14 @@ func (pt *port) turn() {
 	if d.proxy != nil {
 		d.proxy.beat()
 	}
+	if pt.closed {
+		pt.InterruptWaiters()
+	}
 	pt.resume()
 	pt.advance()
+	if pt.parked == 0 && pt.Waits().Parked {
+		pt.parked = pt.sim().now
+	}
 	if pt.Out.Waiting() && !pt.Out.IsSending() {
 		replies, _ := pt.TakeOutput()
 		pt.client.deliver(slices.Clone(replies), func(taken bool) {
@@ -176,6 +184,7 @@ func (pt *port) executeAll(parser *resp.Parser, input []byte) (rest []byte) {
 }
 
 func (pt *port) execute(args [][]byte) (err error) {
+	pt.AwaitWaiters()
 	if err := pt.Claim(front.CallCost+front.SizeOf(args), front.ForCommands); err != nil {
 		return err
 	}
@@ -195,12 +204,17 @@ func (pt *port) execute(args [][]byte) (err error) {
 	case cmd.Reads:
 		var q command.Query
 		q, err = cmd.Query(nil, args)
-		pt.Start(pt.NewEvaluatedRead(cluster.Slot(args[1]), q, front.ReadForm(cmd)))
+		slot, _ := syntax.SlotOfQuery(q)
+		k := pt.NewEvaluatedRead(slot, q, front.ReadForm(cmd))
+		k.Blocks(cmd, args)
+		pt.Start(k)
 	default:
 		k := pt.NewCall(front.SizeOf(args), form)
-		k.Slot, k.Reserve = cluster.Slot(args[1]), pt.ClaimReply(0, 1)
+		k.Reserve = pt.ClaimReply(0, 1)
 		k.Request().ResponseRoom = int32(k.Reserve)
 		k.Buf, err = cmd.Write(k.Buf, args)
+		k.Slot, _ = syntax.SlotOfWrite(k.Buf)
+		k.Blocks(cmd, args)
 		if pt.firstRun == 0 {
 			pt.firstRun = pt.sim().now
 		}
@@ -232,6 +246,11 @@ func (pt *port) Poll(done func() bool) {
 
 // Lease implements [front.Driver].
 func (pt *port) Lease() lease.Lease { return lease.Lease{Sent: pt.date, Client: pt} }
+
+// Present implements [front.Driver].
+func (pt *port) Present() (lease.Lease, bool) {
+	return lease.Lease{Sent: pt.door.leaseNow(), Client: pt}, !pt.closed && !pt.Broken
+}
 
 // Seen implements [lease.Client]. A client that has hung up is out of sight, even before that shows.
 func (pt *port) Seen(_, now time.Duration) time.Duration {

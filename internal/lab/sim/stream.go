@@ -242,7 +242,7 @@ func (st *stream) giveUp() {
 	s.note("stream.gave-up", pt.door.p.n)
 	st.gaveUp, st.owed, pt.hungUp = true, pt.Owed() > 0, pt.door.leaseNow()
 	st.lose()
-	s.after(pick(s.rand, 0, s.upTo(2*lease.Bound)), func() { pt.closed = true })
+	s.after(pick(s.rand, 0, s.upTo(2*lease.Bound)), func() { pt.closed, pt.closedAt = true, s.now })
 }
 
 // lose ends a connection that has not had all its replies.

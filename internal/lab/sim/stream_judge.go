@@ -53,7 +53,8 @@ func (st *stream) told(i int) (t telling) {
 	return t
 }
 
-func (c *connections) judge() {
+// judgeAccounts checks that connections which have ended hold nothing.
+func (c *connections) judgeAccounts() {
 	s := c.s
 	s.await("the connections to end", func() bool {
 		for p, d := range c.doors {
@@ -71,6 +72,11 @@ func (c *connections) judge() {
 			}
 		}
 	}
+}
+
+func (c *connections) judge() {
+	s := c.s
+	c.judgeAccounts()
 	for _, b := range c.batches {
 		if len(b.streams) == 0 {
 			continue

@@ -26,6 +26,7 @@ func (c *conn) noteEnd() {
 	if !isClosed(c.inputOver) {
 		close(c.inputOver)
 		close(c.unblock)
+		c.InterruptWaiters()
 		c.arrivals.InputEnded()
 	}
 	s := c.server
@@ -64,6 +65,7 @@ func (c *conn) endBlocks() {
 	if !isClosed(c.inputOver) {
 		close(c.unblock)
 		c.unblock = make(chan struct{})
+		c.InterruptWaiters()
 	}
 }
 

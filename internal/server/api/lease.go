@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/lease"
+	"github.com/tallyhoe/verdict/internal/network/arrival"
 	"github.com/tallyhoe/verdict/internal/network/socket"
 )
 
@@ -34,6 +35,11 @@ func (c *conn) AwaitSign() (there bool) {
 		return taken || !there || c.Now >= end
 	})
 	return there
+}
+
+// Present implements [front.Driver].
+func (c *conn) Present() (l lease.Lease, there bool) {
+	return c.arrivals.Lease(arrival.Now()), !c.Broken && !c.InputIsOver() && socket.Inspect(c.rawSock).Peer() <= socket.Open
 }
 
 // Unseen implements [front.Driver].
