@@ -28,6 +28,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/network/engine"
+	"github.com/tallyhoe/verdict/internal/settle"
 )
 
 // Options configures a Client. The zero value is good for most uses.
@@ -70,6 +71,16 @@ type Options struct {
 	// leaders' links are the limit in every group. See journal/35-reads-at-leader-or-followers.md and journal/111-the-read-path.md.
 	SpreadReads bool
 
+	// Routing says whether calls go to their groups' leaders, or to a few nodes that pass them on. No outcome depends on it.
+	Routing Routing
+
+	// Zone is the zone that the client runs in, as nodes name theirs with --zone. It then reads at a replica
+	// there, if the group has one, and takes its homes from there. Reads stay linearizable.
+	//
+	// It keeps most bytes inside the zone. It is off because a read at a follower takes one more round trip and more processor time.
+	// Set it if bytes between zones cost money, and every zone has clients. See journal/267-reading-in-the-zone.md.
+	Zone string
+
 	// TLS and a password protect the traffic (a gain in safety, not measured). They are off because a node on
 	// loopback has neither; set them if the nodes do. See journal/40-shutting-the-doors.md.
 	TLS                *tls.Config // nil for plain TCP
@@ -88,9 +99,21 @@ type Options struct {
 	Observe func(Event)
 }
 
+// Routing says whether a Client uses homes. A home is a node to which it sends the calls of all the groups that have a replica there.
+// Calls then share packets, and take one more hop. See journal/265-homes.md.
+type Routing = settle.Routing
+
+// The kinds of Routing.
+const (
+	ByLoad    = settle.ByLoad    // homes while the nodes have many clients, and this one too few calls to fill its packets
+	ToLeaders = settle.ToLeaders // never homes
+	ToHomes   = settle.ToHomes   // always homes
+)
+
 func (o Options) forEngine() engine.Options {
 	e := engine.Options{
 		Timeout: o.Timeout, Patient: o.Patient, MaxPending: o.MaxPending, Connections: o.Connections, SpreadReads: o.SpreadReads,
+		Routing: o.Routing, Zone: o.Zone,
 		TLS: o.TLS, Username: o.Username, Password: o.Password, Dial: o.Dial, Cluster: o.Cluster,
 	}
 	if o.Observe != nil {

@@ -20,6 +20,8 @@ type bench struct {
 	*remote
 	load.Config
 	part, startAt, localDir       string
+	route                         string
+	zones                         []string
 	record, clock, writes         string
 	connections, clients, resends int
 	plain, spreadReads, stocked   bool
@@ -111,6 +113,8 @@ func (b *bench) addFlags(cmd *cobra.Command) {
 	// --spread-reads does for all groups what the client does by itself for a hot one. It is off because a flash sale served 0.79
 	// times as much. Use it to load followers. See journal/35-reads-at-leader-or-followers.md.
 	f.BoolVar(&b.spreadReads, "spread-reads", false, "always read from followers")
+	f.StringVar(&b.route, "route", "by-load", "where the Go clients send calls: by-load, leaders or homes")
+	f.StringSliceVar(&b.zones, "zones", nil, "`zones` of the Go clients, dealt in turn; each reads in its own")
 	f.IntVar(&b.Workers, "workers", 0, "goroutines that generate load (default: to suit the rate)")
 
 	f.StringVar(&b.part, "part", "1/1", "this process's part in a sale by several, as `I/N`")

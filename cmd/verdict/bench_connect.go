@@ -16,12 +16,18 @@ type benchTarget interface {
 	Close()
 }
 
+var routings = map[string]client.Routing{"by-load": client.ByLoad, "leaders": client.ToLeaders, "homes": client.ToHomes}
+
 // connect opens all connections before the sale, which would otherwise measure that.
 // The Go client can do without some, as it must when a leader dies.
 func (b *bench) connect(ctx context.Context, progress io.Writer) (benchTarget, error) {
 	o, err := b.options()
 	if err != nil {
 		return nil, err
+	}
+	var known bool
+	if o.Routing, known = routings[b.route]; !known {
+		return nil, fmt.Errorf("--route is %q; give by-load, leaders or homes", b.route)
 	}
 	scout, err := client.Dial(ctx, b.addrs, o)
 	if err != nil {
@@ -47,7 +53,10 @@ func (b *bench) connect(ctx context.Context, progress io.Writer) (benchTarget, e
 	o.MaxPending, o.SpreadReads = max(b.InFlight, 1<<16), b.spreadReads
 	o.Patient = b.patient
 	var gateways load.Gateways
-	for range clients {
+	for i := range clients {
+		if len(b.zones) > 0 {
+			o.Zone = b.zones[i%len(b.zones)]
+		}
 		c, err := client.Dial(ctx, b.addrs, o)
 		if err != nil {
 			gateways.Close()

@@ -65,6 +65,9 @@ With --secret-file it needs --users or a socket file even on loopback, since its
 	f.String("config", "", "a TOML `file` of settings, named as these flags are")
 	r.addFlags(f)
 	f.DurationVar(&r.timeout, "timeout", 2500*time.Millisecond, "how long to try each command; keep it below the time after which your library resends")
+	// --zone keeps most bytes inside the zone. It is off because reads at followers take longer. Set it if bytes
+	// between zones cost money, and every zone has proxies. See journal/267-reading-in-the-zone.md.
+	f.StringVar(&cfg.Cluster.Zone, "zone", "", "the proxy's `zone`, as nodes name theirs; it then reads at a replica there")
 	f.StringVar(&cfg.Listen, "listen", "127.0.0.1:6379", "`address` to listen on for clients: HOST:PORT or unix:PATH")
 	f.StringVar(&cfg.Admin, "admin", "", "`address` to listen on for HTTP: /metrics, /healthz and /readyz (default: none)")
 	// TLS and users guard the proxy's own ports (a gain in safety, not measured). They are off because a port on

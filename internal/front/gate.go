@@ -17,7 +17,7 @@ const senderPeriod = 250 * time.Millisecond
 type Gate struct {
 	outstanding, senders   atomic.Int64 // cost, and the connections that have any
 	allowance, span, total atomic.Int64
-	queue                  atomic.Int64
+	queue, clients         atomic.Int64 // the second is how many connections were lately served
 	paused, shed           atomic.Int64 // see [Flow]
 	writeTime              atomic.Int64
 
@@ -59,6 +59,7 @@ func (g *Gate) observe(now time.Duration, served flow.Sample, counted *int64, st
 		*counted = g.period
 		g.served++
 	}
+	g.clients.Store(int64(max(g.served, g.servedBefore)))
 	if storms {
 		g.governor.NoteLoad()
 	}

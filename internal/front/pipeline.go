@@ -42,10 +42,11 @@ type Pipeline struct {
 	env    *Shared
 	driver Driver
 
-	tagged   bool
-	lastTag  int64
-	told     *cluster.Map // as of the last push
-	toldBusy bool         // likewise
+	tagged      bool
+	lastTag     int64
+	told        *cluster.Map // as of the last push
+	toldBusy    bool         // likewise
+	toldClients int64
 
 	calls       int // each read in a bundle counts
 	mostCalls   int // since its tables were new
@@ -143,6 +144,7 @@ func (p *Pipeline) collectUntil(full int64) {
 	if len(p.uncollected) > 0 {
 		p.pushGrant()
 		p.pushBusy()
+		p.pushClients()
 	}
 	for len(p.uncollected) > 0 && p.Out.appended < full {
 		calls := p.uncollected

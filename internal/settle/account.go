@@ -33,7 +33,7 @@ func (g *Group[T]) account(node cluster.NodeID) *account {
 	return a
 }
 
-func (g *Group[T]) bestOutbox() *Outbox { return g.account(g.route.best().node).outbox }
+func (g *Group[T]) bestOutbox() *Outbox { return g.account(g.entrance().node).outbox }
 
 // charge makes r, which has been recalled, count at a node.
 func (g *Group[T]) charge(now Time, r *Request[T], a *account) {

@@ -88,9 +88,11 @@ func (t *table[T]) all() iter.Seq[*Request[T]] {
 	}
 }
 
+func (t *table[T]) oversized() bool { return len(t.slots) > keptSlots }
+
 // shrink lets go of the memory that a surge left behind.
 func (t *table[T]) shrink() {
-	if t.len == 0 && len(t.slots) > keptSlots {
+	if t.len == 0 && t.oversized() {
 		*t = table[T]{}
 	}
 }

@@ -51,8 +51,8 @@ type load struct {
 func startLoad(ctx context.Context, r *run) (*load, error) {
 	l := &load{run: r, errors: map[string]int{}}
 	ctx, l.abort = context.WithCancel(ctx)
-	for _, spread := range []bool{false, true} {
-		c, err := client.Dial(ctx, r.cluster.Addrs(), client.Options{SpreadReads: spread})
+	for _, o := range []client.Options{{}, {SpreadReads: true}, {Routing: client.ToHomes}} {
+		c, err := client.Dial(ctx, r.cluster.Addrs(), o)
 		if err != nil {
 			l.close()
 			return nil, err

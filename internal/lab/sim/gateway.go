@@ -13,6 +13,8 @@ type gateway struct {
 	libraries []*library
 	outboxes  map[cluster.NodeID]*settle.Outbox
 	monitor   *settle.Monitor
+	chooser   *settle.HomeChooser // nil unless the run has homes
+	layout    settle.Layout
 	links     [maxNodes + 1]clientLink
 	proxies   bool // it is a proxy's
 	polling   bool
@@ -30,6 +32,9 @@ func newGateway(s *sim) *gateway {
 	gw.monitor = settle.NewMonitor(func(id cluster.NodeID) {
 		gw.query(id, func(*process) func() { return func() {} })
 	})
+	if s.homes {
+		gw.useHomes()
+	}
 	return gw
 }
 
@@ -90,12 +95,14 @@ func (gw *gateway) poll() {
 		links = append(links, l.Link)
 	}
 	limits := cluster.Settings{ElectionTimeout: timeout, SuspectAfter: gw.s.settings.SuspectAfter}
-	if view, changed := gw.monitor.Poll(gw.s.now, limits, links); changed {
+	view, changed := gw.monitor.Poll(gw.s.now, limits, links)
+	if changed {
 		for _, l := range gw.libraries {
 			l.logic.SetView(gw.s.now, view)
 			l.setAlarm()
 		}
 	}
+	gw.chooseHomes(links, view)
 	gw.polling = false
 	if slices.ContainsFunc(gw.libraries, func(l *library) bool { return l.alarm != 0 }) {
 		gw.keepPolling()

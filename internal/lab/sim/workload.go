@@ -44,6 +44,9 @@ func (s *sim) crowd(size int) {
 		if s.rows {
 			kinds = []buyer{(*sim).takeBestSeats}
 		}
+		if s.homes && s.chance(0.5) {
+			kinds = []buyer{(*sim).useLibrary}
+		}
 		pick(s.rand, kinds...)(s, pick(s.rand, s.groups...).id)
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tallyhoe/verdict/internal/model/cluster"
 	rawsocket "github.com/tallyhoe/verdict/internal/network/socket"
 	"github.com/tallyhoe/verdict/internal/settle"
 )
@@ -29,28 +28,15 @@ type polls struct {
 	mu     sync.Mutex
 	timer  *time.Timer
 	lapsed atomic.Pointer[chan struct{}] // closed when the polls stop; nil while there are none
-
-	ticks []atomic.Int64 // when each group's next is due, or zero
 }
 
-// expectTick notes when a group's tick is due, and returns how long its timer is to leave that to a poll.
+// grace returns for how long the alarm is to leave a tick to a poll.
 // On another thread, a tick takes the group's memory and lock from the caller's loop.
-func (p *polls) expectTick(g cluster.GroupID, due settle.Time) time.Duration {
+func (p *polls) grace() time.Duration {
 	if p.lapsed.Load() == nil {
 		return 0
 	}
-	p.ticks[g].Store(int64(due))
 	return pollLapse / 2
-}
-
-// tickDue runs the ticks that are due.
-func (p *polls) tickDue(now settle.Time, groups []*group) {
-	for i := range p.ticks {
-		if due := p.ticks[i].Load(); due != 0 && due <= int64(now) {
-			p.ticks[i].CompareAndSwap(due, 0)
-			groups[i].tick()
-		}
-	}
 }
 
 func (p *polls) renew() {
@@ -90,7 +76,7 @@ func (c *Client) Poll(step func()) {
 			c.polls.renew()
 		}
 	}
-	c.polls.tickDue(c.Now(), c.groups)
+	c.alarm.take(c.Now(), func(i int) { c.groups[i].tick() })
 	step()
 	now := c.Now()
 	for conn := range c.conns {

@@ -42,6 +42,8 @@ type wire struct {
 	mu         workMutex
 	reading    *reactor.Task // the reader
 	writing    *reactor.Task
+	gathering  *reactor.Task // wakes the writer at the next intake
+	gathers    atomic.Bool   // see [front.Pipeline.GathersReplies]
 	polled     *socket.Conn  // rawSock, if the loops watch it. If not, both tasks may block as they like
 	wakeReader signal        // while it waits within a command
 	inputOver  chan struct{} // closed once the client is known to send no more
@@ -191,7 +193,11 @@ func (w *wire) interruptRead() {
 
 // Wake implements [front.Driver]. The writer, or a reader that waits, takes the next step.
 func (w *wire) Wake() {
-	w.writing.Wake()
+	if w.gathers.Load() {
+		w.gathering.Wake()
+	} else {
+		w.writing.Wake()
+	}
 	w.wakeReader.raise()
 }
 

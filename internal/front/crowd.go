@@ -1,0 +1,36 @@
+package front
+
+import (
+	"math/bits"
+
+	"github.com/tallyhoe/verdict/internal/model/flow"
+)
+
+const (
+	fewClients = 8 // below this number, a node reports none
+
+	gatherFrom = 16  // clients
+	gatherUpTo = 512 // calls of one
+)
+
+// pushClients tells a client that keeps its own credit how many connections the node has lately served, rounded
+// down to a power of two. Among many, such a client sends its calls to one node, so that they share packets.
+func (p *Pipeline) pushClients() {
+	if !p.intake.clientKeeps || !p.tagged {
+		return
+	}
+	var clients int64
+	if n := p.intake.gate.clients.Load(); n >= fewClients {
+		clients = 1 << (bits.Len64(uint64(n)) - 1)
+	}
+	if clients != p.toldClients {
+		p.toldClients = clients
+		p.Account.add(p.Out.extend(appendPush(p.buffer(), "clients", clients)))
+	}
+}
+
+// GathersReplies reports whether the replies to come should wait for the node's next intake, so that they share a packet.
+// It is so among many clients, for one that awaits several replies, but too few to fill a packet in each round.
+func (p *Pipeline) GathersReplies() bool {
+	return p.toldClients >= gatherFrom && p.calls >= flow.SharesPackets && p.calls <= gatherUpTo && len(p.uncollected) == 0
+}

@@ -1,0 +1,70 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/settle"
+)
+
+// This file has the Go clients and proxies that send to homes, or read in their zone.
+
+func drawHomeShape(dice *rand.Rand) shape {
+	sh := drawShape(dice)
+	sh.homes = true
+	return sh
+}
+
+// playHomes is one of the two scripts that use package settle most.
+func (s *sim) playHomes() {
+	if s.chance(0.3) {
+		s.playConnections()
+	} else {
+		s.play()
+	}
+}
+
+// useHomes has gw use homes, or a zone of every third node, or both. A long queue makes it change its homes often.
+func (gw *gateway) useHomes() {
+	s := gw.s
+	routing := pick(s.rand, settle.ToHomes, settle.ToHomes, settle.ToLeaders)
+	gw.chooser = settle.NewHomeChooser(routing, s.rand.Uint64())
+	gw.layout = settle.Layout{Groups: s.groupCount, Replicas: s.replicas}
+	if routing == settle.ToLeaders || s.chance(0.3) {
+		for id := 1 + s.rand.IntN(3); id <= maxNodes; id += 3 {
+			gw.layout.Near = append(gw.layout.Near, cluster.NodeID(id))
+		}
+	}
+	queue := pick(s.rand, 0, 500*time.Millisecond)
+	for i := range gw.links {
+		gw.links[i].Queue = queue
+	}
+}
+
+func (gw *gateway) chooseHomes(links []settle.Link, view settle.View) {
+	if gw.chooser == nil {
+		return
+	}
+	if homes, changed := gw.chooser.Poll(gw.s.now, gw.layout, links, view); changed {
+		gw.s.mark("client.homes-changed")
+		for _, l := range gw.libraries {
+			l.logic.SetHomes(homes)
+		}
+	}
+}
+
+// markHosted counts the requests that go to a follower, and those that have to leave it.
+func (l *library) markHosted(r *settle.Request[*clientCall]) {
+	switch {
+	case r.Data.hosted && r.Kind == settle.Write:
+		l.s.mark("client.write-left-home")
+	case r.Data.hosted:
+		l.s.mark("client.read-left-home")
+	case r.Hosted() && r.Kind == settle.Write:
+		l.s.mark("client.write-at-home")
+	case r.Hosted():
+		l.s.mark("client.read-at-home")
+	}
+	r.Data.hosted = r.Hosted()
+}
