@@ -1,21 +1,18 @@
 package client
 
 import (
+	"cmp"
 	"context"
-	_ "embed"
 	"errors"
 	"fmt"
 	"strconv"
 	"strings"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/model/cart"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/syntax"
 )
-
-// cartScript has the whole recipe. The packages for other languages run the same file.
-//
-//go:embed cart.lua
-var cartScript Script
-
-// cartLists is the number of tags over which carts' records are spread. Every language must agree on it.
-const cartLists = 16
 
 // A Cart is what one buyer holds, under any number of {tag}s. Its Name is the token of all those holds.
 // A name serves one purchase, and has up to 128 letters, digits and "_.-".
@@ -23,80 +20,132 @@ type Cart struct {
 	Name  string
 	Seats []string
 	Units map[string]int64 // by pool
+	Data  string           // the seller's own, such as the order; up to 16 KiB. See [Client.CartData]
 }
 
 // A CartState is what has become of a cart.
 type CartState string
 
-// Sold and Void are final.
+// Void and Refunded are final. Only [Client.RefundCart] changes Sold.
 const (
-	Sold    CartState = "sold"    // every seat has the value "sold:" + Name, and all units are claimed
-	Void    CartState = "void"    // some hold had gone, so nothing is sold, and the others are released
-	Pending CartState = "pending" // not known yet: confirm the cart again
+	Sold     CartState = "sold"     // every seat has the value "sold:" + Name, and all units are claimed
+	Void     CartState = "void"     // some hold had gone, so nothing is sold, and the others are released
+	Refunded CartState = "refunded" // it was sold, and its seats and units are free again
+	Pending  CartState = "pending"  // not known yet: make the call again
 )
 
-// ErrBadCart says that a cart is malformed, or that its name was used for other contents. The call changed nothing.
+// ErrBadCart says that a cart is malformed, that its name was used for other contents, or that there is none to refund. The call changed nothing.
 var ErrBadCart = errors.New("verdict: the cart is refused")
 
-// ConfirmCart sells all of a cart, or none. Any gateway may repeat it at any time, and gets the same result.
-// An error is [ErrBadCart], or says why the cart is Pending. If a gateway stops midway, [Client.FinishCarts] does the rest.
-func (c *Client) ConfirmCart(ctx context.Context, cart Cart) (CartState, error) {
-	sum := 0
-	for _, b := range []byte(cart.Name) {
-		sum += int(b)
+// ConfirmCart sells all of a cart, or none. Any gateway may repeat it at any time. The cluster finishes a cart that has
+// begun, whatever becomes of the caller. An error is [ErrBadCart], or says why the cart is Pending.
+func (c *Client) ConfirmCart(ctx context.Context, purchase Cart) (CartState, error) {
+	var items []cart.Item
+	for _, seat := range purchase.Seats {
+		items = append(items, cart.Item{Key: seat, Units: cart.Seat})
 	}
-	step := []string{cartList(sum % cartLists), "open", cart.Name}
-	for _, seat := range cart.Seats {
-		step = append(step, seat, "seat")
+	for pool, n := range purchase.Units {
+		items = append(items, cart.Item{Key: pool, Units: strconv.FormatInt(n, 10)})
 	}
-	for pool, n := range cart.Units {
-		step = append(step, pool, strconv.FormatInt(n, 10))
+	parts, _ := cart.Describe(items) // the node says what is wrong
+	cmd := cartCommand("CONFIRM", purchase.Name)
+	if purchase.Data != "" {
+		cmd.word("DATA").word(purchase.Data)
 	}
-	return c.runCart(ctx, step)
+	for _, it := range items {
+		cmd.word(it.Key).word(it.Units)
+	}
+	return c.beginCart(ctx, cmd, purchase.Name, parts)
 }
 
-// FinishCarts completes the carts that any gateway has begun to confirm, and returns their states by name.
-// A few gateways should call it every second. It does no harm to a cart whose gateway is still at work.
-func (c *Client) FinishCarts(ctx context.Context) (map[string]CartState, error) {
-	states := map[string]CartState{}
-	var failures []error
-	for i := range cartLists {
-		prefix := cartList(i) + ":open:"
-		for page, err := range c.List(ctx, Scope{key: prefix}) {
+// RefundCart frees all the seats and units of a sold cart, once. It may be repeated like [Client.ConfirmCart].
+// A cart that is still pending is refunded as soon as it is sold, and a void one stays Void.
+func (c *Client) RefundCart(ctx context.Context, name string) (CartState, error) {
+	return c.beginCart(ctx, cartCommand("REFUND", name), name, "")
+}
+
+// CartData returns the Data with which a cart was confirmed, or "".
+func (c *Client) CartData(ctx context.Context, name string) (string, error) {
+	item, err := c.Get(ctx, cart.ListOf(name).Data(name))
+	return string(item.Value), err
+}
+
+// FinishCarts does nothing, and returns no carts.
+//
+// Deprecated: the cluster finishes carts. Their results are in its outbox; see docs/gateways.md.
+func (c *Client) FinishCarts(context.Context) (map[string]CartState, error) {
+	return map[string]CartState{}, nil
+}
+
+func cartCommand(verb, name string) *Command {
+	cmd := new(Command).begin("CART").word(verb).word(name)
+	cmd.slot, cmd.keys = cluster.Slot([]byte(cart.ListOf(name))), 1
+	return cmd
+}
+
+func (c *Client) beginCart(ctx context.Context, cmd *Command, name, parts string) (CartState, error) {
+	began := time.Now()
+	o := c.Do(ctx, cmd)
+	if reply, _ := errors.AsType[ServerError](o.Err); reply.Code() == "BADCART" {
+		return "", fmt.Errorf("%w:%s", ErrBadCart, strings.TrimPrefix(string(reply), "BADCART"))
+	} else if o.Err != nil {
+		return Pending, fmt.Errorf("cart %s: %w", name, o.Err)
+	} else if o.Status != Committed {
+		return Pending, fmt.Errorf("cart %s: the write is %v", name, o)
+	}
+	return c.awaitCart(ctx, name, parts, began)
+}
+
+// WaitCart waits for a cart's result, for up to the client's Timeout. It changes nothing. An error says why the cart is Pending.
+func (c *Client) WaitCart(ctx context.Context, name string) (CartState, error) {
+	return c.awaitCart(ctx, name, "", time.Now())
+}
+
+// awaitCart does what CART WAIT does at a node. Here each read goes straight to its own group, and none holds a place in a node's window.
+func (c *Client) awaitCart(ctx context.Context, name, parts string, began time.Time) (CartState, error) {
+	var failure error
+	read := func(keys [][]string) (values [][]string) {
+		values, failure = c.readSideBySide(ctx, keys)
+		return values
+	}
+	watch := cart.NewWatch(name, parts)
+	for pause := min(time.Since(began), cart.Pause(time.Hour)); ; pause = cart.Pause(time.Since(began)) { // two more writes must commit
+		select {
+		case <-time.After(pause):
+		case <-ctx.Done():
+			return Pending, fmt.Errorf("cart %s: %w", name, ctx.Err())
+		}
+		if state := watch.Look(read); state == cart.Torn {
+			return Pending, fmt.Errorf("cart %s: %w", name, ServerError(syntax.ErrTorn))
+		} else if state != cart.Pending {
+			return CartState(state), nil
+		}
+		if time.Since(began) >= c.engine.Timeout() || errors.Is(failure, ErrClosed) {
+			return Pending, fmt.Errorf("cart %s has no result yet: %w", name, cmp.Or(failure, ErrTimeout))
+		}
+	}
+}
+
+// readSideBySide is a [cart.Reader], with the reason for a failure.
+func (c *Client) readSideBySide(ctx context.Context, keys [][]string) ([][]string, error) {
+	values, done := make([][]string, len(keys)), make(chan error, len(keys))
+	for i, list := range keys {
+		startRead(c, "MGET", list, nil, readCaller(func(items []Item, err error) {
+			for _, it := range items {
+				values[i] = append(values[i], string(it.Value))
+			}
+			done <- err
+		}))
+	}
+	for range keys {
+		select {
+		case err := <-done:
 			if err != nil {
-				failures = append(failures, err)
-				break
+				return nil, err
 			}
-			for _, open := range page.Changes {
-				name := strings.TrimPrefix(open.Key, prefix)
-				states[name], err = c.runCart(ctx, []string{cartList(i), "resume", name})
-				failures = append(failures, err)
-			}
+		case <-ctx.Done():
+			return nil, ctx.Err()
 		}
 	}
-	return states, errors.Join(failures...)
-}
-
-func cartList(i int) string { return "{carts:" + strconv.Itoa(i) + "}" }
-
-// runCart runs step, which is a key and arguments, and then each step that the script names.
-func (c *Client) runCart(ctx context.Context, step []string) (CartState, error) {
-	for {
-		o := c.Eval(ctx, cartScript, step[:1], step[1:])
-		why, isBad := strings.CutPrefix(o.body, "BADCART ")
-		switch {
-		case isBad:
-			return "", fmt.Errorf("%w: %s", ErrBadCart, why)
-		case !o.Won() && o.Err != nil:
-			return Pending, fmt.Errorf("cart %s: %w", step[2], o.Err)
-		case o.Won() && o.Result.Kind == KindBytes:
-			return CartState(o.body), nil
-		case !o.Won() || o.Result.Kind != KindArray:
-			return Pending, fmt.Errorf("cart %s: a step is %v, and has no reply", step[2], o)
-		}
-		step = nil
-		for word := range o.Reply().Elements() {
-			step = append(step, string(word.Body))
-		}
-	}
+	return values, nil
 }

@@ -71,20 +71,9 @@ func sellCarts(t *testing.T, c *local.Cluster) *cartSale {
 	return s
 }
 
-// wholeCarts ends the open carts of a restored cluster, checks that none is torn, and counts those that are sold.
+// wholeCarts waits for a restored cluster to end its open carts, checks that none is torn, and counts those that are sold.
 func (s *cartSale) wholeCarts(t *testing.T, c *conn) int {
-	var open [][]any
-	for i := range 16 {
-		list := fmt.Sprintf("{carts:%d}", i)
-		for cursor := any(0); cursor != "0"; {
-			page := c.served("SCANV", cursor, "MATCH", list+":open:*").([]any)
-			for _, row := range page[2].([]any) {
-				open = append(open, []any{list, "resume", strings.TrimPrefix(row.([]any)[0].(string), list+":open:")})
-			}
-			cursor = page[0]
-		}
-	}
-	endCarts(c, open)
+	awaitNoOpenCart(c)
 	whole := 0
 	for n := range s.begun.Load() {
 		cart := cartOf(n)

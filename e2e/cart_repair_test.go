@@ -12,8 +12,13 @@ import (
 	"testing"
 
 	"github.com/tallyhoe/verdict/internal/lab/local"
-	"github.com/tallyhoe/verdict/internal/lab/mark"
+	cartkeys "github.com/tallyhoe/verdict/internal/model/cart"
 )
+
+// oldCartScriptPath is what gateways of 1b9dac7c run.
+const oldCartScriptPath = "../internal/lab/sim/cart_1b9dac7c.lua"
+
+func listOf(name string) string { return string(cartkeys.ListOf(name)) }
 
 // A tornCart has a seat, units and a further seat, in three tags.
 type tornCart struct {
@@ -40,16 +45,17 @@ func (c tornCart) canBeMended() bool { return !c.isHalfSold() }
 
 func (c tornCart) opening() []any {
 	first, pool, last := c.keys()
-	return []any{"{carts:3}", "open", c.name, first, "seat", pool, 2, last, "seat"}
+	return []any{listOf(c.name), "open", c.name, first, "seat", pool, 2, last, "seat"}
 }
 
-// cartSteps takes a step of each cart, without request IDs, and returns the replies.
+// cartSteps takes a step of each cart, without request IDs, and returns the replies. It names the key twice,
+// so that the cluster does not learn of the carts and finish them, as it does not below level 11.
 func cartSteps(c *conn, steps [][]any) []any {
-	script, err := os.ReadFile(cartScriptPath)
+	script, err := os.ReadFile(oldCartScriptPath)
 	must(c.t, err)
 	var commands [][]any
 	for _, step := range steps {
-		commands = append(commands, append([]any{"EVAL", string(script), 1}, step...))
+		commands = append(commands, append([]any{"EVAL", string(script), 2, step[0]}, step...))
 	}
 	return servedTogether(c, commands)
 }
@@ -103,7 +109,7 @@ func writeTornCarts(c *conn, wanted func(tornCart) bool) (carts []tornCart) {
 		carts = append(carts, cart)
 		first, pool, last := cart.keys()
 		tags, parts := cart.parts()
-		for round, step := range [][]any{cart.opening(), {"{carts:3}", "close", cart.name, "sold"}}[:kept[0]] {
+		for round, step := range [][]any{cart.opening(), {listOf(cart.name), "close", cart.name, "sold"}}[:kept[0]] {
 			rounds[round] = append(rounds[round], step)
 		}
 		for part, hold := range [][]any{{"SET", first, cart.name}, {"RESERVE", pool, cart.name, 2, "PX", 600000, "LIMIT", 3}, {"SET", last, cart.name}} {
@@ -112,7 +118,7 @@ func writeTornCarts(c *conn, wanted func(tornCart) bool) (carts []tornCart) {
 			}
 			holds = append(holds, hold)
 			for round, step := range []string{"lock", "sold"}[:kept[part+1]-1] {
-				rounds[round] = append(rounds[round], []any{tags[part], step, cart.name, "{carts:3}", parts, part + 1})
+				rounds[round] = append(rounds[round], []any{tags[part], step, cart.name, listOf(cart.name), parts, part + 1})
 			}
 		}
 	}
@@ -122,13 +128,26 @@ func writeTornCarts(c *conn, wanted func(tornCart) bool) (carts []tornCart) {
 	return carts
 }
 
-// expectWholeCarts does what the gateways do: it finishes the open carts, and repeats each call.
-func expectWholeCarts(t *testing.T, c *conn, carts []tornCart) {
-	var open, again, reads [][]any
-	for _, row := range c.served("SCANV", 0, "MATCH", "{carts:3}:open:*").([]any)[2].([]any) {
-		open = append(open, []any{"{carts:3}", "resume", strings.TrimPrefix(row.([]any)[0].(string), "{carts:3}:open:")})
+// awaitNoOpenCart waits for the cluster to finish the carts that are open.
+func awaitNoOpenCart(c *conn) {
+	for _, list := range cartkeys.Lists {
+		eventually(c.t, "no cart is open", func() bool {
+			for cursor := any(0); cursor != "0"; {
+				page := c.served("SCANV", cursor, "MATCH", list.Open("*")).([]any)
+				if len(page[2].([]any)) > 0 {
+					return false
+				}
+				cursor = page[0]
+			}
+			return c.served("EXISTS", list.Unfinished()) == int64(0)
+		})
 	}
-	endCarts(c, open)
+}
+
+// expectWholeCarts waits for the open carts, and repeats each call as a gateway of the last release. CART WAIT must agree.
+func expectWholeCarts(t *testing.T, c *conn, carts []tornCart) {
+	var again, reads [][]any
+	awaitNoOpenCart(c)
 	for _, cart := range carts {
 		first, pool, last := cart.keys()
 		again, reads = append(again, cart.opening()), append(reads, []any{"GET", first}, []any{"POOL", pool}, []any{"GET", last})
@@ -152,6 +171,7 @@ func expectWholeCarts(t *testing.T, c *conn, carts []tornCart) {
 		if sold != want || results[cart.name] != result || strings.Contains(fmt.Sprint(got), "lock:") {
 			t.Errorf("cart %s has %v, and is called %v; want %d parts sold, and %s", cart.name, got, results[cart.name], want, result)
 		}
+		same(t, c.served("CART", "WAIT", cart.name, 0), result)
 	}
 }
 
@@ -161,9 +181,9 @@ func TestARestoreEndsTheLocksOfTornCarts(t *testing.T) {
 	c := dial(t, o.Node("n1").Addr)
 	carts := writeTornCarts(c, tornCart.canBeMended)
 	// These were whole, and the application has deleted some or all of their shows.
-	gone := []any{"{some:a}:1", "{some:a}/cart:some", "{carts:3}:order:some", "{all:a}:1", "{all:a}/cart:all"}
+	gone := []any{"{some:a}:1", "{some:a}/cart:some", listOf("some") + ":order:some", "{all:a}:1", "{all:a}/cart:all"}
 	servedTogether(c, [][]any{{"SET", "{some:a}:1", "some"}, {"SET", "{some:b}:1", "some"}, {"SET", "{all:a}:1", "all"}})
-	endCarts(c, [][]any{{"{carts:3}", "open", "some", "{some:a}:1", "seat", "{some:b}:1", "seat"}, {"{carts:3}", "open", "all", "{all:a}:1", "seat"}})
+	endCarts(c, [][]any{{listOf("some"), "open", "some", "{some:a}:1", "seat", "{some:b}:1", "seat"}, {listOf("all"), "open", "all", "{all:a}:1", "seat"}})
 	for _, key := range gone {
 		same(t, c.served("DEL", key), 1)
 	}
@@ -205,9 +225,14 @@ func expectTorn(c *conn, carts ...tornCart) {
 			}
 		}
 	}
+	for _, cart := range carts {
+		if result := c.do("CART", "WAIT", cart.name, 0); !isError(result, "TORN") {
+			c.t.Errorf("CART WAIT calls the torn cart %s %v", cart.name, result)
+		}
+	}
 }
 
-// A gateway stalls before its first lock. Another sells the cart, and its shows are deleted.
+// A gateway stalls before its first lock. Another sells the cart, and its shows are deleted. The first then leaves void marks.
 func TestAStalledGatewayDoesNotCallASoldCartVoid(t *testing.T) {
 	t.Parallel()
 	c := dial(t, operate(t, local.Config{Nodes: 1, Groups: 4}).Node("n1").Addr)
@@ -224,9 +249,10 @@ func TestAStalledGatewayDoesNotCallASoldCartVoid(t *testing.T) {
 			same(t, c.served("DEL", key, tags[i]+"/cart:"+name, "verdict/cart:"+name+":"+tags[i]), any(int64(3)))
 		}
 		if name == "unrecorded" {
-			c.served("DEL", "{carts:3}:order:"+name)
+			c.served("DEL", listOf(name)+":order:"+name)
 		}
-		if result := endCarts(c, [][]any{stalled})[name]; result != "pending" && !isError(result, "TORN") {
+		endCarts(c, [][]any{stalled})
+		if result := c.do("CART", "WAIT", name, 0); result != "pending" && !isError(result, "TORN") {
 			t.Errorf("the sold cart %q is called %v", name, result)
 		}
 	}
@@ -296,9 +322,9 @@ func TestARepairNamesARefundedCartThatIsOpenAgain(t *testing.T) {
 	if out, err := o.Run(bounded(t), "repair-carts"); err == nil || !strings.Contains(string(out), "Cart "+cart.name+" MAY BE HALF SOLD") {
 		t.Errorf("the repair says %s (%v)", out, err)
 	}
-	endCarts(c, [][]any{{"{carts:3}", "resume", cart.name}})
+	endCarts(c, [][]any{{listOf(cart.name), "resume", cart.name}})
 	expectTorn(c, cart)
-	same(t, c.served("EXISTS", "{carts:3}:open:"+cart.name), 0)
+	same(t, c.served("EXISTS", listOf(cart.name)+":open:"+cart.name), 0)
 	same(t, c.served("GET", last), "lock:"+cart.name)
 }
 
@@ -319,7 +345,7 @@ func TestARepairBringsBackASoldCartsRecord(t *testing.T) {
 	c := dial(t, o.Node("n1").Addr)
 	cart := writeTornCarts(c, func(c tornCart) bool { return c.kept == [4]int{0, 3, 3, 3} })[0]
 	o.run("repair-carts")
-	record := "{carts:3}:order:" + cart.name
+	record := listOf(cart.name) + ":order:" + cart.name
 	_, parts := cart.parts()
 	same(t, c.served("GET", record), "sold "+parts)
 	c.served("DEL", record)
@@ -333,7 +359,7 @@ func TestARepairChangesNothingThatIsSettled(t *testing.T) {
 	c := dial(t, o.Node("n1").Addr)
 	// begin holds the items, and takes so many steps. An item that is only a tag is a pool.
 	begin := func(cart string, steps int, items ...string) []any {
-		step := []any{"{carts:3}", "open", cart}
+		step := []any{listOf(cart), "open", cart}
 		for _, item := range items {
 			if strings.HasSuffix(item, "}") {
 				c.served("RESERVE", item, cart, 2, "PX", 600000, "LIMIT", 2)
@@ -384,14 +410,14 @@ func TestARepairChangesNothingThatIsSettled(t *testing.T) {
 	lose("bob", "{2a}")
 	// Another refunded cart is back at its lock.
 	begin("fay", 4, "{6a}:1", "{6b}:1")
-	cartSteps(c, [][]any{{"{carts:3}", "close", "fay", "sold"}})
+	cartSteps(c, [][]any{{listOf("fay"), "close", "fay", "sold"}})
 	remove("{6a}:1")
 
 	// carts-3: a paid cart's lost seat has the lock of a void one.
 	buy("gus", "{3a}:1", "{3b}:2")
 	lose("gus", "{3a}")
 	begin("yan", 3, "{30}", "{3a}:1", "{3b}:1")
-	cartSteps(c, [][]any{{"{carts:3}", "close", "yan", "void"}})
+	cartSteps(c, [][]any{{listOf("yan"), "close", "yan", "void"}})
 
 	if out, err := o.Run(bounded(t), "repair-carts"); err == nil || !strings.Contains(err.Error(), "6 of the carts may be half sold") {
 		t.Errorf("the repair says %s (%v)", out, err)
@@ -473,7 +499,6 @@ func TestARepairThatFailsLeavesTheCartToTheGateways(t *testing.T) {
 
 // A gateway of d0d74786 leaves no notes.
 func TestALockedCartWithoutNotesIsSoldAtTheMemoryLimit(t *testing.T) {
-	open := mark.OpenBugAtTimes(t, "roll-2", "ends with OOM")
 	t.Parallel()
 	c := dial(t, startCluster(t, local.Config{Nodes: 1, Groups: 1, ServeFlags: []string{"--memory-limit", "1MiB"}}).Addrs()[0])
 	cart := writeTornCarts(c, func(c tornCart) bool { return c.kept == [4]int{1, 2, 2, 2} })[0]
@@ -485,12 +510,10 @@ func TestALockedCartWithoutNotesIsSoldAtTheMemoryLimit(t *testing.T) {
 		c.do("SET", newID(), strings.Repeat("x", 64<<10))
 		return isError(c.do("SET", newID(), "x"), "OOM")
 	})
-	var result any
-	eventually(t, "no step is late", func() bool {
-		result = endCarts(c, [][]any{{"{carts:3}", "resume", cart.name}})[cart.name]
-		return !isLate(result)
-	})
-	if result != "sold" {
-		open.Errorf("the cart ends with %v", result)
-	}
+	first, pool, last := cart.keys()
+	c.served("CART", "CONFIRM", cart.name, first, "seat", pool, 2, last, "seat")
+	same(t, c.served("CART", "WAIT", cart.name, 60_000), "sold")
+	same(t, c.served("CART", "REFUND", cart.name), 1)
+	same(t, c.served("CART", "WAIT", cart.name, 60_000), "refunded")
+	same(t, isError(c.do("CART", "CONFIRM", "new", first, "seat"), "OOM"), true)
 }

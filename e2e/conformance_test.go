@@ -72,10 +72,10 @@ func (s conformance) valueOf(t *testing.T, key string) string {
 	return string(item.Value)
 }
 
-// takeSteps plays a gateway that stops after n steps of a cart. It returns the next step, or the result.
+// takeSteps plays a gateway of the last release that stops after n steps of a cart, unseen by the finisher. It returns the next step, or the result.
 func (s conformance) takeSteps(t *testing.T, step []string, n int) []string {
 	for ; n > 0 && len(step) > 1; n-- {
-		o := s.witness.Eval(bounded(t), client.Script(textOf(t, cartScriptPath)), step[:1], step[1:])
+		o := s.witness.Eval(bounded(t), client.Script(textOf(t, oldCartScriptPath)), []string{step[0], step[0]}, step[1:])
 		must(t, o.Err)
 		if o.Result.Kind == client.KindBytes {
 			return []string{string(o.Reply().Body)}
@@ -109,14 +109,15 @@ func (s conformance) interruptedCarts(t *testing.T) {
 			// A second refund would take back this other buyer's unit.
 			expectStory(t, name, d, "reserve - {@:b} other 1 600000 9 -> won 1\nclaim - {@:b} other -> won 1")
 			hold()
-			paused := s.takeSteps(t, strings.Fields(strings.ReplaceAll("{carts:3} open @ {@:a}:1 seat {@:b} 2 {@:c} 3 {@:c}:1 seat", "@", name)), taken)
+			paused := s.takeSteps(t, strings.Fields(strings.ReplaceAll(listOf(name)+" open @ {@:a}:1 seat {@:b} 2 {@:c} 3 {@:c}:1 seat", "@", name)), taken)
 			d(strings.ReplaceAll(lapse, "@", name))
-			same(t, d("finish"), "ok")
+			told := d(strings.ReplaceAll("cart @ {@:a}:1 {@:b}=2 {@:c}=3 {@:c}:1", "@", name))
 
 			result, state := "void", ", 9 1 0, 9 0 0, "
 			if wasLocked := taken > part+1; wasLocked || lapse == "id" {
 				result, state = "sold", fmt.Sprintf("sold:%s, 9 3 0, 9 3 0, sold:%[1]s", name)
 			}
+			same(t, told, result)
 			same(t, look(), state)
 			hold()
 			for state = look(); len(paused) > 1; same(t, look(), state) {
@@ -135,13 +136,13 @@ func (s conformance) lateCart(t *testing.T) {
 		expectStory(t, name, d, fmt.Sprintf(`hold - @ %d {@:a}:1 -> won 1
 			reserve - {@:b} @ 2 %[1]d 9 -> won 1
 			hold - @ %[1]d {@:b}:1 {@:b}:spare -> won 1`, ms))
-		next := s.takeSteps(t, strings.Fields(strings.ReplaceAll("{carts:3} open @ {@:a}:1 seat {@:b} 2 {@:b}:1 seat", "@", name)), 4)
+		next := s.takeSteps(t, strings.Fields(strings.ReplaceAll(listOf(name)+" open @ {@:a}:1 seat {@:b} 2 {@:b}:1 seat", "@", name)), 4)
 		if s.valueOf(t, "{"+name+":a}:1") != "sold:"+name {
 			same(t, s.takeSteps(t, next, 9), []string{"void"})
 			continue
 		}
 		eventually(t, "a hold outside the cart expires", func() bool { return s.valueOf(t, "{"+name+":b}:spare") == "" })
-		expectStory(t, name, d, "hold - bob 1000 {@:b}:1 -> lost\nfinish -> ok\npool {@:b} -> 9 2 0")
+		expectStory(t, name, d, "hold - bob 1000 {@:b}:1 -> lost\ncart @ {@:a}:1 {@:b}=2 {@:b}:1 -> sold\npool {@:b} -> 9 2 0")
 		same(t, s.valueOf(t, "{"+name+":b}:1"), "sold:"+name)
 		return
 	}
@@ -166,7 +167,7 @@ func (r *saleRecord) buy(t *testing.T, language string, d driver, n int64) {
 	if result == "" {
 		t.Errorf("%s: the hold is %s", cart, held)
 	}
-	expectStory(t, cart, d, "reserve - {sale:floor} @ 2 600000 1000000 -> won 1\ncart @ {sale:floor}=2 "+seat+" -> "+result+"\nfinish -> ok")
+	expectStory(t, cart, d, "reserve - {sale:floor} @ 2 600000 1000000 -> won 1\ncart @ {sale:floor}=2 "+seat+" -> "+result)
 	if result == "sold" {
 		r.mu.Lock()
 		defer r.mu.Unlock()

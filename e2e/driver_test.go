@@ -21,7 +21,7 @@ import (
 // A driver makes one call of a language's client, and describes the answer. An ID of "-" leaves it to the client.
 //
 //	hold ID token ms seat…     limit ID pool n                     incr ID key     cart name (seat | pool=n)…
-//	extend ID token ms seat    reserve ID pool token n ms limit    cancel ID key   finish
+//	extend ID token ms seat    reserve ID pool token n ms limit    cancel ID key   refund-cart name
 //	confirm ID token sold seat claim | unreserve ID pool token     id              follow prefix
 //	release ID token seat      refund ID pool n                    pool pool       map
 //	try token ms seat…         best ID token n ms prefix row…      bits | left prefix row…
@@ -45,7 +45,7 @@ func startDrivers(t *testing.T, s *proxySite, timeout time.Duration) map[string]
 	drivers := map[string]driver{"go": inGo.call}
 	for name, program := range driverPrograms {
 		t.Run("start "+name, func(needs *testing.T) {
-			drivers[name] = startDriver(t, append(program(needs), s.proxy.url(), fmt.Sprint(timeout.Milliseconds()), cartScriptPath))
+			drivers[name] = startDriver(t, append(program(needs), s.proxy.url(), fmt.Sprint(timeout.Milliseconds())))
 		})
 	}
 	return drivers
@@ -89,9 +89,8 @@ func (d *goDriver) call(line string) string {
 		return d.cart(w[1], w[2:])
 	case "fail":
 		return fmt.Sprint(d.c.Eval(ctx, "return {err=ARGV[1] .. ' to row B'}", w[1:2], w[2:]).Err)
-	case "finish":
-		d.c.FinishCarts(ctx)
-		return "ok"
+	case "refund-cart":
+		return describeCart(d.c.RefundCart(ctx, w[1]))
 	case "follow":
 		go d.follow(w[1])
 		return "ok"
@@ -174,7 +173,10 @@ func (d *goDriver) cart(name string, items []string) string {
 			cart.Seats = append(cart.Seats, item)
 		}
 	}
-	state, err := d.c.ConfirmCart(d.t.Context(), cart)
+	return describeCart(d.c.ConfirmCart(d.t.Context(), cart))
+}
+
+func describeCart(state client.CartState, err error) string {
 	if errors.Is(err, client.ErrBadCart) {
 		return "refused"
 	}

@@ -36,7 +36,7 @@ seats: sold:ann free
 		"java":   func(t *testing.T) []string { return inJava(t, "Seats") },
 	} {
 		t.Run(name, func(t *testing.T) {
-			argv := append(program(t), proxy.url(), cartScriptPath)
+			argv := append(program(t), proxy.url())
 			same(t, output(t, "", argv[0], argv[1:]...), story)
 		})
 	}

@@ -45,17 +45,17 @@ func (s conformance) binaryCarts(t *testing.T) {
 	for b := range 256 {
 		everyByte = append(everyByte, byte(b))
 	}
-	for name, d := range s.drivers {
+	for name := range s.drivers {
 		cart := name + "-bytes"
-		step := []string{"{carts:3}", "open", cart}
+		step, seats := []string{listOf(cart), "open", cart}, []string{}
 		// Latin-1; valid beside invalid; a surrogate, an overlong form and one beyond Unicode; valid, with a pair that ends like an escape.
 		for _, tag := range []string{"Balc\xf3n", "ó\xf3\U00010080\xc3", "\xed\xb2\x80\xc0\x80\xf4\x90\x80\x80", "\ufeff\ufffd\U00010080"} {
 			seat := "{" + tag + "}" + string(everyByte) + name
 			same(t, s.witness.Hold(bounded(t), seat, cart, time.Hour).Won(), true)
-			step = append(step, seat, "seat")
+			step, seats = append(step, seat, "seat"), append(seats, seat)
 		}
 		s.takeSteps(t, step, 1)
-		same(t, d("finish"), "ok")
+		same(t, describeCart(s.witness.ConfirmCart(bounded(t), client.Cart{Name: cart, Seats: seats})), "sold")
 		for i := 3; i < len(step); i += 2 {
 			if got := s.valueOf(t, step[i]); got != "sold:"+cart {
 				t.Errorf("%s left %.12q as %q", name, step[i], got)

@@ -11,8 +11,6 @@ import (
 
 // This file installs the packages as users do, once for all tests, and gives the commands that run programs with them.
 
-const cartScriptPath = "../client/cart.lua"
-
 func (p *sidecar) url() string { return "redis://" + p.addr }
 
 func tempFile(t *testing.T, name, text string) string {

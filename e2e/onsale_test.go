@@ -17,7 +17,6 @@ func TestASaleLeaksNothingInAHundredKillsOfGateways(t *testing.T) {
 	mark.Large(t)
 	t.Parallel()
 	sell := inPython(t, "../examples/python/onsale.py")
-	finish := inPython(t, tempFile(t, "finish.py", "import sys, time, verdict\nv = verdict.Verdict(sys.argv[1])\nwhile True: v.finish_carts(); time.sleep(1)"))
 	c := startCluster(t, local.Config{Groups: 16})
 	proxy, witness := startSidecar(t, c), dialClient(t, c, client.Options{})
 	var told bytes.Buffer
@@ -62,23 +61,29 @@ func TestASaleLeaksNothingInAHundredKillsOfGateways(t *testing.T) {
 		kill()
 	}
 	lastKill := time.Now()
-	start(finish)
 	eventually(t, "no cart is open", func() bool { return readShow(t, witness).open == 0 })
 	show := readShow(t, witness)
 	t.Logf("%d carts sold; none was open %v after the last kill", len(show.sold), time.Since(lastKill))
 
 	same(t, maps.Equal(show.seats, show.sold), true)
-	untold := len(show.sold)
+	untold, refunds := len(show.sold), map[string]bool{}
 	for line := range strings.Lines(told.String()) {
 		state, cart, _ := strings.Cut(strings.TrimSpace(line), " ")
 		_, sold := show.sold["sold:"+cart]
-		if state != "pending" && sold != (state == "sold") {
+		if state == "refunding" { // which may not have begun
+			refunds[cart] = true
+			same(t, sold || show.refunded[cart], true)
+		} else if state != "pending" && (sold != (state == "sold") || show.refunded[cart] != (state == "refunded")) {
 			t.Errorf("the buyer of %s was wrongly told %s", cart, state)
 		}
 		if state == "sold" {
 			untold--
 		}
 	}
+	for cart := range show.refunded {
+		same(t, refunds[cart], true)
+	}
+	same(t, len(show.refunded) > 0, true)
 	t.Log(untold, "were sold, and their gateways killed before they could say so")
 	same(t, untold > 0, true)
 
@@ -98,12 +103,13 @@ func TestASaleLeaksNothingInAHundredKillsOfGateways(t *testing.T) {
 type showState struct {
 	seats      map[string]int // how many seats have each value for good
 	sold       map[string]int // the same, as the carts' records have it
+	refunded   map[string]bool
 	open, held int
 	buyers     []string
 }
 
 func readShow(t *testing.T, c *client.Client) showState {
-	show := showState{seats: map[string]int{}, sold: map[string]int{}}
+	show := showState{seats: map[string]int{}, sold: map[string]int{}, refunded: map[string]bool{}}
 	for group := range c.Groups() {
 		for page, err := range c.List(bounded(t), c.WholeGroup(group)) {
 			must(t, err)
@@ -119,6 +125,10 @@ func (s *showState) add(k client.Change) {
 	switch _, cart, isOrder := strings.Cut(k.Key, ":order:"); {
 	case isOrder && bytes.HasPrefix(k.Value, []byte("sold")):
 		s.sold["sold:"+cart] = 4
+	case isOrder && bytes.HasPrefix(k.Value, []byte("refunded")):
+		s.refunded[cart] = true
+	case isOrder && bytes.HasPrefix(k.Value, []byte("refunding")):
+		s.open++
 	case isOrder, strings.Contains(k.Key, "/cart:"):
 	case strings.Contains(k.Key, ":open:"):
 		s.open++

@@ -204,7 +204,7 @@ func TestFollowDoesNotUndoItsListingWithOlderChanges(t *testing.T) {
 	})
 	for name, program := range driverPrograms {
 		t.Run(name, func(t *testing.T) {
-			d := startDriver(t, append(program(t), url, "60000", cartScriptPath))
+			d := startDriver(t, append(program(t), url, "60000"))
 			same(t, d("follow {s}"), "ok")
 			eventually(t, "the changes are shown", func() bool { return strings.Contains(d("map"), "ann") })
 			same(t, d("map"), "{s}1=sold {s}2=ann")
@@ -285,7 +285,7 @@ func TestALargeWriteFromJavaEndsThoughTheProxyReadsNothing(t *testing.T) {
 	frozen, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	defer frozen.Close()
-	call := startDriver(t, append(inJava(t, "Driver"), "redis://"+frozen.Addr().String(), "500", cartScriptPath))
+	call := startDriver(t, append(inJava(t, "Driver"), "redis://"+frozen.Addr().String(), "500"))
 	watchdog := time.AfterFunc(time.Minute, func() { frozen.Close() })
 	answer := call("write - SET seat " + strings.Repeat("x", 16<<20))
 	if !watchdog.Stop() || !strings.HasPrefix(answer, "unknown") {
@@ -310,7 +310,7 @@ func TestThePackagesDoNotVouchForAWriteThatTheyResend(t *testing.T) {
 	})
 	for name, program := range driverPrograms {
 		t.Run(name, func(t *testing.T) {
-			d := startDriver(t, append(program(t), url, "60000", cartScriptPath))
+			d := startDriver(t, append(program(t), url, "60000"))
 			for _, options := range []string{"FAILFAST", "since 1 failfast"} {
 				if got, want := d("write - "+options+" DEL failfast"), d("write - DEL failfast"); got != want {
 					t.Errorf("with %s: got %q, want %q", options, got, want)

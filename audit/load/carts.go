@@ -18,7 +18,7 @@ const (
 	cartBuyers = 4 // for each Go client
 )
 
-// sellCarts has buyers confirm carts, beside the loop that finishes those which were abandoned.
+// sellCarts has buyers confirm carts. The cluster finishes those that they abandon.
 func (r *Recorder) sellCarts(ctx context.Context, c *client.Client) {
 	var buyers sync.WaitGroup
 	defer buyers.Wait()
@@ -28,12 +28,6 @@ func (r *Recorder) sellCarts(ctx context.Context, c *client.Client) {
 				r.buy(ctx, c)
 			}
 		})
-	}
-	for ; ctx.Err() == nil; time.Sleep(rand.N(time.Second)) {
-		states, _ := c.FinishCarts(ctx)
-		for name, state := range states {
-			r.noteCart(name, state)
-		}
 	}
 }
 

@@ -1,5 +1,4 @@
 // Seats, pools, carts and the feed of a Verdict cluster, through `verdict proxy`. See docs/gateways.md.
-import { readFileSync } from "node:fs";
 import { Connections, Refused, Trimmed, Unavailable, Unexecuted, slotOfKey } from "./connection.mjs";
 import { newId } from "./id.mjs";
 import { decode, encode } from "./text.mjs";
@@ -25,12 +24,9 @@ export { Refused, Trimmed, Unavailable, newId };
 /** @typedef {Committed | NotApplied | Unknown} Outcome */
 /** @typedef {{group: number, term: number, index: number, offset: number}} Position */
 /** @typedef {{id?: string}} WriteOptions */
-/** @typedef {"sold" | "void" | "pending"} CartState */
+/** @typedef {"sold" | "void" | "refunded" | "pending"} CartState */
 /** @typedef {{kind: "set" | "del" | "expired", key: string, value: string | null, version: number}} Change */
 /** @typedef {{changes: Change[], cursor: string}} Page */
-
-const CART_SCRIPT = readFileSync(new URL("cart.lua", import.meta.url), "utf8");
-const CART_LISTS = Array.from({ length: 16 }, (_, i) => `{carts:${i}}`);
 
 /** A client of `verdict proxy`, for a whole process. Each write takes an `id` from `newId`, for callers that store it first. */
 export class Verdict {
@@ -313,46 +309,68 @@ export class Verdict {
 
   /**
    * Sells seats and pools' units of any tags, all or none. `cart` is the token of their holds, and serves one purchase.
-   * Any gateway may repeat the call at any time, and should after "pending". "sold" and "void" are final.
-   * @param {string} cart @param {string[]} seats @param {Record<string, number>} units
+   * Any gateway may repeat the call at any time, and should after "pending". `data` is the seller's own, of up to 16 KiB.
+   * @param {string} cart @param {string[]} seats @param {Record<string, number>} units @param {{data?: string}} options
    */
-  confirmCart(cart, seats, units = {}) {
-    const home = CART_LISTS[Buffer.from(cart).reduce((sum, byte) => sum + byte, 0) % CART_LISTS.length];
-    return this.#runCart([home, "open", cart, ...seats.flatMap((seat) => [seat, "seat"]), ...Object.entries(units).flat()]);
+  confirmCart(cart, seats, units = {}, { data = "" } = {}) {
+    return this.#beginCart("CONFIRM", cart, ["DATA", data, ...seats.flatMap((seat) => [seat, "seat"]), ...Object.entries(units).flat()]);
   }
 
   /**
-   * Completes the carts that any gateway has begun to confirm, as far as their groups serve. Call it every second.
+   * Frees all the seats and units of a sold cart, once. Repeat the call after "pending". A void cart stays void.
+   * @param {string} cart
+   */
+  refundCart(cart) {
+    return this.#beginCart("REFUND", cart, []);
+  }
+
+  /**
+   * Waits for a cart's result, for up to the timeout. It changes nothing.
+   * @param {string} cart
+   */
+  waitCart(cart) {
+    return this.#awaitCart(cart, this.#proxy.deadline());
+  }
+
+  /**
+   * Returns the data with which a cart was confirmed.
+   * @param {string} cart @returns {Promise<string | null>}
+   */
+  cartData(cart) {
+    return this.#proxy.ask("CART", "DATA", cart);
+  }
+
+  /**
+   * @deprecated It does nothing: the cluster finishes carts.
    * @returns {Promise<Map<string, CartState>>}
    */
   async finishCarts() {
-    const states = new Map();
-    for (const home of CART_LISTS) {
-      const prefix = `${home}:open:`;
-      try {
-        for (const { key } of (await this.listing(prefix)).changes) {
-          const cart = key.slice(prefix.length);
-          states.set(cart, await this.#runCart([home, "resume", cart]));
-        }
-      } catch (e) {
-        if (!(e instanceof Unavailable)) throw e;
-      }
-    }
-    return states;
+    return new Map();
   }
 
-  /** @param {any} step @returns {Promise<CartState>} */
-  async #runCart(step) {
-    while (Array.isArray(step)) {
-      const outcome = await this.write(["EVAL", CART_SCRIPT, 1, ...step]).catch((e) => {
-        if (step[1] === "open" || step[1] === "resume") throw e;
-        return null; // the steps before this one have taken effect
+  /** @param {string} verb @param {string} cart @param {(string | number)[]} words @returns {Promise<CartState>} */
+  async #beginCart(verb, cart, words) {
+    const deadline = this.#proxy.deadline();
+    const outcome = await this.write(["CART", verb, cart, ...words]);
+    if (outcome.status !== "committed") return "pending";
+    if (outcome.error?.startsWith("BADCART")) throw new Refused(outcome.error);
+    if (outcome.error) return "pending";
+    return this.#awaitCart(cart, deadline).catch((e) => {
+      if (e instanceof Refused) return "pending"; // which would say that the call changed nothing
+      throw e;
+    });
+  }
+
+  /** @param {string} cart @param {number} deadline @returns {Promise<CartState>} */
+  async #awaitCart(cart, deadline) {
+    for (;;) {
+      const state = await this.#proxy.askUntil(deadline, "CART", ["WAIT", cart, this.#blockMs]).catch((e) => {
+        if (e instanceof Unavailable) return null;
+        throw e;
       });
-      if (outcome?.status !== "committed") return "pending";
-      if (outcome.error?.startsWith("BADCART")) throw new Refused(outcome.error);
-      step = outcome.result;
+      if (state === null) return "pending";
+      if (state !== "pending" || performance.now() >= deadline) return state;
     }
-    return step ?? "pending";
   }
 }
 

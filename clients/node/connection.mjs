@@ -19,9 +19,10 @@ export class Unexecuted extends Unavailable {}
 // Replies come in order, so a command whose group waits holds up all behind it. A connection therefore serves one
 // group, within one of 64 ranges of slots. One for each command would not survive a burst (journal 141).
 const SLOTS = 16384, RANGES = 64;
+const CART_LISTS = 16; // the tags of the carts' records
 
 export class Connections {
-  /** @type {Redis[]} those of the slots, and then those of CHANGES, which blocks */
+  /** @type {Redis[]} those of the slots, and then those of CART WAIT and CHANGES, which block */
   #connections = [];
   /** @type {Promise<number> | undefined} */
   #groups;
@@ -69,7 +70,7 @@ export class Connections {
       if (this.#closed) throw new (first ? Refused : Unavailable)("the client is closed");
       let problem;
       try {
-        const place = name === "CHANGES" ? this.#block() : await this.#placeOf(keyOf([name, ...args]));
+        const place = await this.#placeFor([name, ...args]);
         const reply = await this.#send(place, name, words);
         if (!writes || settles(reply)) return reply;
         problem = String(reply[5] ?? reply[1]);
@@ -87,6 +88,16 @@ export class Connections {
       if (performance.now() >= deadline) throw new (unexecuted ? Unexecuted : Unavailable)(problem);
       await sleep(Math.random() * 100);
     }
+  }
+
+  /** @param {(string | number)[]} words */
+  #placeFor(words) {
+    if (words[0] === "CHANGES") return this.#block();
+    const [name, verb, cart] = words[0] === "REQ" ? words.slice(2) : words;
+    if (name !== "CART") return this.#placeOf(keyOf(words));
+    const list = Buffer.from(String(cart)).reduce((sum, byte) => sum + byte, 0) % CART_LISTS;
+    // The waits of one connection run side by side, so a slow one delays only the replies of others.
+    return verb === "WAIT" ? RANGES + SLOTS + list : this.#placeOf(`{carts:${list}}`);
   }
 
   /** @param {string} key */
@@ -121,7 +132,7 @@ export class Connections {
 
   /** Takes the place of a connection that no other command uses. */
   #block() {
-    let place = RANGES + SLOTS;
+    let place = RANGES + SLOTS + CART_LISTS;
     while (this.#blocked.has(place)) place++;
     this.#blocked.add(place);
     return place;

@@ -22,8 +22,8 @@ func init() {
 half sold. 'verdict restore' and 'verdict recover --accept-data-loss' do this as their
 last step. Every group must serve.
 
-It never takes a seat or a unit, and never frees one that is sold. It fails for as long as
-a cart is left for you to settle. docs/lost-majority.md says how.`,
+It never takes a seat or a unit, and frees a sold one only if its cart was refunded. It
+fails for as long as a cart is left for you to settle; see docs/lost-majority.md.`,
 		Args: cobra.NoArgs,
 	}
 	r := newRemote(cmd)
@@ -77,9 +77,9 @@ func unsettledCarts(r carts.Report) error {
 }
 
 func printCarts(w io.Writer, r carts.Report) (printed bool) {
-	changed := len(r.Sold) + len(r.Void) + len(r.Reopened)
+	changed := len(r.Sold) + len(r.Void) + len(r.Refunded) + len(r.Reopened)
 	if changed > 0 {
-		fmt.Fprintf(w, "Carts repaired: %d sold, %d void, %d left for the gateways to finish.\n", len(r.Sold), len(r.Void), len(r.Reopened))
+		fmt.Fprintf(w, "Carts repaired: %d sold, %d void, %d refunded, %d opened again.\n", len(r.Sold), len(r.Void), len(r.Refunded), len(r.Reopened))
 	}
 	for _, c := range r.Unsettled {
 		if c.Parts == "" {

@@ -1,13 +1,11 @@
 import java.net.URI;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 
 /** Holds, confirms and releases seats. See ../README.md. */
 final class Seats {
     public static void main(String[] args) throws Exception {
-        var v = new Verdict(URI.create(args[0]), 5000, Files.readString(Path.of(args[1])));
+        var v = new Verdict(URI.create(args[0]), 5000);
         String section = "{" + Verdict.newId() + "}"; // a new one for each run
         String a1 = section + ":1", a2 = section + ":2";
         say("ann holds two seats", v.hold(Verdict.newId(), List.of(a1, a2), "held:ann", 600_000));

@@ -33,17 +33,13 @@ final class Verdict {
         }
     }
 
-    private static final int CART_LISTS = 16;
     private final URI proxy;
     private final Deque<Connection> idle = new ConcurrentLinkedDeque<>();
     private final int timeoutMs;
-    private final String cartScript;
 
-    /** cartScript is the text of client/cart.lua. */
-    Verdict(URI proxy, int timeoutMs, String cartScript) {
+    Verdict(URI proxy, int timeoutMs) {
         this.proxy = proxy;
         this.timeoutMs = timeoutMs;
-        this.cartScript = cartScript;
     }
 
     /** Returns a request ID, which is a UUIDv7. */
@@ -114,26 +110,17 @@ final class Verdict {
         return write(id, List.of("RESERVE", pool, token, units, "PX", ttlMs, "LIMIT", limit));
     }
 
-    /** Sells all that is named, or none. Returns "sold", "void" or, if it should be called again, "pending". */
+    /** Sells all that is named, or none. Returns "sold", "void", "refunded" or, if it should be called again, "pending". */
     String confirmCart(String cart, List<String> seats, Map<String, Long> units) {
-        var step = new ArrayList<Object>(List.of(cartList(cart.chars().sum() % CART_LISTS), "open", cart));
-        for (String seat : seats) Collections.addAll(step, seat, "seat");
-        units.forEach((pool, n) -> Collections.addAll(step, pool, n));
-        return runCart(step);
+        var command = new ArrayList<Object>(List.of("CART", "CONFIRM", cart));
+        for (String seat : seats) Collections.addAll(command, seat, "seat");
+        units.forEach((pool, n) -> Collections.addAll(command, pool, n));
+        return runCart(cart, command);
     }
 
-    /** Completes the carts that any gateway has begun to confirm. Call it every second. */
-    void finishCarts() {
-        for (int i = 0; i < CART_LISTS; i++) {
-            String prefix = cartList(i) + ":open:";
-            var open = new TreeMap<String, String>();
-            try {
-                list(prefix, open, new TreeMap<>());
-            } catch (Unavailable e) {
-                continue; // the next call tries this list again
-            }
-            for (String key : open.keySet()) runCart(List.of(cartList(i), "resume", key.substring(prefix.length())));
-        }
+    /** Frees all the seats and units of a sold cart, once. Its results are those of confirmCart. */
+    String refundCart(String cart) {
+        return runCart(cart, List.of("CART", "REFUND", cart));
     }
 
     /** Shows a map of the keys that begin with prefix, whenever it may have changed. It never returns. */
@@ -205,18 +192,19 @@ final class Verdict {
         }
     }
 
-    private String runCart(Object step) {
-        while (step instanceof List<?> words) {
-            try {
-                if (!(write(newId(), join(List.of("EVAL", cartScript, 1), words)) instanceof Committed done)) return "pending";
-                step = done.result();
-            } catch (IllegalArgumentException e) {
-                if (List.of("open", "resume").contains(words.get(1))) throw e;
-                return "pending"; // the steps before this one have taken effect
+    private String runCart(String cart, List<?> command) {
+        long deadline = System.nanoTime() + timeoutMs * 1_000_000L;
+        if (!(write(newId(), command) instanceof Committed done)) return "pending";
+        if (isError(done.result(), "BADCART")) throw new IllegalArgumentException(done.result().toString());
+        if (done.result() instanceof Connection.ErrorReply) return "pending";
+        try {
+            while (true) {
+                var state = (String) ask(List.of("CART", "WAIT", cart, Math.min(1000, timeoutMs / 2)));
+                if (!state.equals("pending") || System.nanoTime() - deadline >= 0) return state;
             }
+        } catch (Unavailable | IllegalArgumentException e) {
+            return "pending"; // the write has taken effect
         }
-        if (isError(step, "BADCART")) throw new IllegalArgumentException(step.toString());
-        return step instanceof String state ? state : "pending";
     }
 
     /** Adds the keys that begin with prefix to values and versions, and returns the cursor of the feed. */
@@ -259,10 +247,6 @@ final class Verdict {
 
     private static boolean isError(Object reply, String... codes) {
         return reply instanceof Connection.ErrorReply error && List.of(codes).contains(error.text().split(" ")[0]);
-    }
-
-    private static String cartList(int i) {
-        return "{carts:" + i + "}";
     }
 
     private static List<List<?>> rows(Object array) {

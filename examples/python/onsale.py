@@ -1,7 +1,7 @@
 """A gateway that sells a show to made-up buyers until it is killed. Run several, and kill any. See ../README.md.
 
 Each cart has two pairs of seats and two standing tickets, and counts towards its buyer's limit.
-The gateway keeps no state: holds expire, and any gateway finishes a cart that another began to confirm.
+The gateway keeps no state: holds expire, and the cluster finishes any cart that has begun.
 """
 
 import os
@@ -42,6 +42,9 @@ def buy(v: Verdict) -> None:
     if random.random() < 0.2:  # she has left
         return
     state = v.confirm_cart(cart, pairs[0] + pairs[1], units)
+    if state == "sold" and random.random() < 0.2:  # her payment could not be captured
+        os.write(sys.stdout.fileno(), f"refunding {cart}\n".encode())
+        state = v.refund_cart(cart)
     os.write(sys.stdout.fileno(), f"{state} {cart}\n".encode())  # one write, so that threads' lines do not mix
 
 
@@ -53,11 +56,9 @@ def serve(v: Verdict) -> None:
 def main() -> None:
     v = Verdict(sys.argv[1])
     v.set_pool_limit(FLOOR, STANDING)
-    for _ in range(16):
+    for _ in range(15):
         threading.Thread(target=serve, args=(v,), daemon=True).start()
-    while True:
-        v.finish_carts()
-        time.sleep(1)
+    serve(v)
 
 
 if __name__ == "__main__":

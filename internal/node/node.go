@@ -162,6 +162,7 @@ func Start(cfg Config, m *cluster.Map, st *store.Store, saved []store.Replica, t
 	for _, s := range n.shards {
 		s.keep = int(cmp.Or(cfg.Plan.Frames(), math.MaxInt32)) / len(n.shards)
 		s.host.SetMap(m)
+		s.host.FinishCarts(s.submitStep)
 		s.measure()
 	}
 

@@ -518,7 +518,7 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [reports-4. With no room for outcomes, a lock library could not release its lock](reports-4-a-lock-could-not-be-released.md)
 - [reports-6. `math.random` repeated across calls](reports-6-random-numbers-repeated.md)
 - [roll-1. After `finalize`, d0d74786 can panic on a folder instead of giving its reason](roll-1-the-previous-release-panics-on-a-newer-log.md)
-- [roll-2. At the memory limit, a locked cart without notes cannot be finished](roll-2-a-locked-cart-needs-room-for-its-notes.md) **open**
+- [roll-2. At the memory limit, a locked cart without notes cannot be finished](roll-2-a-locked-cart-needs-room-for-its-notes.md)
 - [room-1. A write that deleted a key and set it again passed for a release](room-1-a-release-that-freed-nothing.md)
 - [room-2. In a shortage, a gateway with a slow clock could release nothing](room-2-a-slow-clock-could-release-nothing.md) **open**
 - [room-5. A plain release by script was refused while brief outcomes were at their hard limit](room-5-a-plain-release-by-script.md)

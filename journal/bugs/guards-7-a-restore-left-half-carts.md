@@ -83,6 +83,5 @@ TestARestoreEndsTheLocksOfTornCarts and TestALossyRecoveryEndsTheLocksOfTornCart
 TestARepairMakesHalfSoldCartsWhole, which was expected to fail, is gone: it demanded the repair that carts-1 showed to be unsafe.
 
 **A model refuted a part of the argument.** The lost writes cannot be mended. But a partly lost refund could be finished, if a refund were a step of the cart that changed its mark. In a small model, all 60 such carts then ended absent.
-That is a new call in every client, and does not help a bare `REFUND`. It was not built, so that case is open.
-
-**Expected to fail:** TestARepairNamesOrFinishesARefundThatIsPartlyLost. It leaves out the seats' shares of a refund, which gives the keys that their loss would. A whole refund passes.
+[`CART REFUND`](../284-the-server-runs-the-cart.md) now does that, and the repair finishes any refund of which one group still knows. TestARepairNamesOrFinishesARefundThatIsPartlyLost has 138 such carts.
+It does not help a seller who frees a cart by a bare `REFUND`, nor a sold part that has lost its holds.

@@ -1,6 +1,6 @@
 # roll-2. At the memory limit, a locked cart without notes cannot be finished
 
-**Open.** Nothing is lost, and no answer is wrong. d0d74786 does not have it.
+**Fixed** at level 11, where [the server finishes carts](../284-the-server-runs-the-cart.md), and its steps pass the memory limit. The rest is as it was before. Nothing is lost, and no answer is wrong. d0d74786 does not have it.
 
 **Found by** a model that tested the upgrade.
 
@@ -15,4 +15,4 @@
 
 As it is, the locks do not expire, and the cart is finished once there is room.
 
-**Expected to fail:** TestALockedCartWithoutNotesIsSoldAtTheMemoryLimit. It passes if it leaves the notes in place.
+**Test.** TestALockedCartWithoutNotesIsSoldAtTheMemoryLimit.

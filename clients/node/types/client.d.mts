@@ -1,4 +1,25 @@
 export { once } from "./adapter.mjs";
+/**
+ * The write is durable, and `result` is its reply. If that is an error, it is in `error`, and nothing changed.
+ * `won` says that a write's conditions held. For most writes, that means a result other than null or 0.
+ * For a counter, use `result`.
+ * @typedef {{status: "committed", id: string, won: boolean, result: unknown, error: string | null, position: Position}} Committed
+ */
+/**
+ * No attempt so far has taken effect, or ever will.
+ * @typedef {{status: "not-applied", id: string, won: false, reason: string}} NotApplied
+ */
+/**
+ * The write may have taken effect, or may yet. Send it again with this ID, or cancel it.
+ * If `reason` begins with EXPIRED, it is too late for either: read the key.
+ * @typedef {{status: "unknown", id: string, won: null, reason: string}} Unknown
+ */
+/** @typedef {Committed | NotApplied | Unknown} Outcome */
+/** @typedef {{group: number, term: number, index: number, offset: number}} Position */
+/** @typedef {{id?: string}} WriteOptions */
+/** @typedef {"sold" | "void" | "refunded" | "pending"} CartState */
+/** @typedef {{kind: "set" | "del" | "expired", key: string, value: string | null, version: number}} Change */
+/** @typedef {{changes: Change[], cursor: string}} Page */
 /** A client of `verdict proxy`, for a whole process. Each write takes an `id` from `newId`, for callers that store it first. */
 export class Verdict {
     /**
@@ -123,12 +144,29 @@ export class Verdict {
     follow(prefix: string): AsyncGenerator<ReadonlyMap<string, string | null>>;
     /**
      * Sells seats and pools' units of any tags, all or none. `cart` is the token of their holds, and serves one purchase.
-     * Any gateway may repeat the call at any time, and should after "pending". "sold" and "void" are final.
-     * @param {string} cart @param {string[]} seats @param {Record<string, number>} units
+     * Any gateway may repeat the call at any time, and should after "pending". `data` is the seller's own, of up to 16 KiB.
+     * @param {string} cart @param {string[]} seats @param {Record<string, number>} units @param {{data?: string}} options
      */
-    confirmCart(cart: string, seats: string[], units?: Record<string, number>): Promise<CartState>;
+    confirmCart(cart: string, seats: string[], units?: Record<string, number>, { data }?: {
+        data?: string;
+    }): Promise<CartState>;
     /**
-     * Completes the carts that any gateway has begun to confirm, as far as their groups serve. Call it every second.
+     * Frees all the seats and units of a sold cart, once. Repeat the call after "pending". A void cart stays void.
+     * @param {string} cart
+     */
+    refundCart(cart: string): Promise<CartState>;
+    /**
+     * Waits for a cart's result, for up to the timeout. It changes nothing.
+     * @param {string} cart
+     */
+    waitCart(cart: string): Promise<CartState>;
+    /**
+     * Returns the data with which a cart was confirmed.
+     * @param {string} cart @returns {Promise<string | null>}
+     */
+    cartData(cart: string): Promise<string | null>;
+    /**
+     * @deprecated It does nothing: the cluster finishes carts.
      * @returns {Promise<Map<string, CartState>>}
      */
     finishCarts(): Promise<Map<string, CartState>>;
@@ -176,7 +214,7 @@ export type Position = {
 export type WriteOptions = {
     id?: string;
 };
-export type CartState = "sold" | "void" | "pending";
+export type CartState = "sold" | "void" | "refunded" | "pending";
 export type Change = {
     kind: "set" | "del" | "expired";
     key: string;

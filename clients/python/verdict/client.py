@@ -4,14 +4,10 @@ import re
 import time
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
-from importlib.resources import files
 from typing import Any
 
 from .connection import Connections, Word
 from .model import CartState, Change, Committed, NotApplied, Outcome, Page, Pool, Refused, Trimmed, Unavailable, Unknown, new_id
-
-_CART_SCRIPT = files(__package__).joinpath("cart.lua").read_bytes()
-_CART_LISTS = [f"{{carts:{i}}}" for i in range(16)]
 
 Seats = str | Sequence[str]
 
@@ -192,37 +188,45 @@ class Verdict:
                     if changes:
                         yield values
 
-    def confirm_cart(self, cart: str, seats: Seats = (), units: Mapping[str, int] | None = None) -> CartState:
+    def confirm_cart(self, cart: str, seats: Seats = (), units: Mapping[str, int] | None = None, *, data: str = "") -> CartState:
         """Sells seats and pools' units of any tags, all or none. `cart` is the token of their holds, and serves one purchase.
 
-        Any gateway may repeat the call at any time, and should after "pending". "sold" and "void" are final.
+        Any gateway may repeat the call at any time, and should after "pending". `data` is the seller's own, of up to 16 KiB.
         """
         items: list[tuple[str, Word]] = [(seat, "seat") for seat in _each(seats)]
         items += (units or {}).items()
-        home = _CART_LISTS[sum(cart.encode()) % len(_CART_LISTS)]
-        return self._run_cart([home, "open", cart, *(word for item in items for word in item)])
+        return self._begin_cart("CONFIRM", cart, "DATA", data, *(word for item in items for word in item))
+
+    def refund_cart(self, cart: str) -> CartState:
+        """Frees all the seats and units of a sold cart, once. Repeat the call after "pending". A void cart stays void."""
+        return self._begin_cart("REFUND", cart)
+
+    def wait_cart(self, cart: str) -> CartState:
+        """Waits for a cart's result, for up to the timeout. It changes nothing."""
+        return self._await_cart(cart, self._proxy.deadline())
+
+    def cart_data(self, cart: str) -> str | None:
+        """Returns the data with which a cart was confirmed."""
+        return self._proxy.ask("CART", "DATA", cart)
 
     def finish_carts(self) -> dict[str, CartState]:
-        """Completes the carts that any gateway has begun to confirm, as far as their groups serve. Call it every second."""
-        states = {}
-        for home in _CART_LISTS:
-            with suppress(Unavailable):
-                for entry in self.listing(f"{home}:open:").changes:
-                    cart = entry.key.removeprefix(f"{home}:open:")
-                    states[cart] = self._run_cart([home, "resume", cart])
-        return states
+        """Deprecated, and does nothing: the cluster finishes carts."""
+        return {}
 
-    def _run_cart(self, step: Any) -> CartState:
-        while isinstance(step, list):
-            try:
-                outcome = self.write("EVAL", _CART_SCRIPT, 1, *step)
-            except Refused:
-                if step[1] in ("open", "resume"):
-                    raise
-                return "pending"  # the steps before this one have taken effect
-            if not isinstance(outcome, Committed):
-                return "pending"
-            if outcome.error and outcome.error.startswith("BADCART"):
-                raise Refused(outcome.error)
-            step = outcome.result
-        return step or "pending"
+    def _begin_cart(self, verb: str, cart: str, *words: Word) -> CartState:
+        deadline = self._proxy.deadline()
+        outcome = self.write("CART", verb, cart, *words)
+        if isinstance(outcome, Committed) and outcome.error and outcome.error.startswith("BADCART"):
+            raise Refused(outcome.error)
+        if isinstance(outcome, Committed) and not outcome.error:
+            with suppress(Refused):  # which would say that the call changed nothing
+                return self._await_cart(cart, deadline)
+        return "pending"
+
+    def _await_cart(self, cart: str, deadline: float) -> CartState:
+        with suppress(Unavailable):
+            while True:
+                state: CartState = self._proxy.ask("CART", "WAIT", cart, self._block_ms, deadline=deadline)
+                if state != "pending" or time.monotonic() >= deadline:
+                    return state
+        return "pending"

@@ -64,7 +64,7 @@ class Unknown(_Outcome):
 
 
 Outcome = Committed | NotApplied | Unknown
-CartState = Literal["sold", "void", "pending"]
+CartState = Literal["sold", "void", "refunded", "pending"]
 
 
 class Pool(NamedTuple):

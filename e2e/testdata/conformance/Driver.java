@@ -1,8 +1,6 @@
 import java.io.BufferedReader;
 import java.io.InputStreamReader;
 import java.net.URI;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -16,8 +14,7 @@ final class Driver {
     private static volatile String shown = "none";
 
     public static void main(String[] args) throws Exception {
-        String script = Files.readString(Path.of(args[2]));
-        connect = () -> new Verdict(URI.create(args[0]), Integer.parseInt(args[1]), script);
+        connect = () -> new Verdict(URI.create(args[0]), Integer.parseInt(args[1]));
         Verdict v = connect.get();
         var lines = new BufferedReader(new InputStreamReader(System.in)); // a Scanner takes seconds over a long line
         for (String line; (line = lines.readLine()) != null; ) {
@@ -55,9 +52,7 @@ final class Driver {
             case "fail":
                 var failed = (Verdict.Committed) v.write(Verdict.newId(), List.of("EVAL", "return {err=ARGV[1] .. ' to row B'}", 1, w[1], w[2]));
                 return ((Connection.ErrorReply) failed.result()).text();
-            case "finish":
-                v.finishCarts();
-                return "ok";
+            case "refund-cart": return v.refundCart(w[1]);
             case "follow":
                 new Thread(() -> connect.get().follow(w[1], values -> shown = String.join(" ", values.entrySet().stream().map(Object::toString).toList()))).start();
                 return "ok";

@@ -7,7 +7,7 @@ import java.util.stream.IntStream;
 /** Eight threads share one client. Half of their holds are of a sold seat, and half of free ones. Prints how many were told the truth. */
 final class Threads {
     public static void main(String[] args) throws Exception {
-        var v = new Verdict(URI.create(args[0]), 60_000, "");
+        var v = new Verdict(URI.create(args[0]), 60_000);
         v.write(Verdict.newId(), List.of("SET", "{sold}:1", "sold:bob"));
         var holds = IntStream.range(0, 800).<Callable<Boolean>>mapToObj(i -> () -> {
             boolean free = i % 2 == 0;

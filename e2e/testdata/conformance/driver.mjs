@@ -35,7 +35,7 @@ const calls = {
     return v.confirmCart(name, items.filter((item) => !item.includes("=")), Object.fromEntries(units));
   },
   fail: (key, code) => v.write(["EVAL", "return {err=ARGV[1] .. ' to row B'}", 1, key, code]).then((o) => o.error),
-  finish: () => v.finishCarts().then(() => "ok"),
+  "refund-cart": (name) => v.refundCart(name),
   follow: (prefix) => follow(prefix) && "ok",
   map: () => shown,
 };

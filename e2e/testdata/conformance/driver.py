@@ -63,8 +63,8 @@ def call(words):
             return cart(*rest)
         case ["fail", key, code]:
             return v.write("EVAL", "return {err=ARGV[1] .. ' to row B'}", 1, key, code).error
-        case ["finish"]:
-            v.finish_carts()
+        case ["refund-cart", name]:
+            return v.refund_cart(name)
         case ["follow", prefix]:
             threading.Thread(target=follow, args=(prefix,), daemon=True).start()
         case ["map"]:

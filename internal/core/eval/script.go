@@ -37,7 +37,11 @@ func runScript(t *Tx, args [][]byte, readOnly bool) value.Value {
 	if len(s.Keys) > 0 {
 		host.slot = cluster.Slot(s.Keys[0])
 	}
+	record, ofCart := t.recordOfScript(s.Keys, s.Args)
 	reply := lua.Run(s, host, &t.scripts)
+	if ofCart {
+		t.followScript(record, reply)
+	}
 	t.beyond = t.scripts.MetLimit() || t.beyond
 	return reply
 }
@@ -95,7 +99,7 @@ func (h *scriptHost) evaluate(args [][]byte) (none value.Value, err error) {
 		return value.ArrayOf(decimalOf(now/1000), decimalOf(now%1000*1000)), nil
 	case c == nil && len(args) == 1 && syntax.Is(args[0], "ping"):
 		return value.WithBody(value.Status, []byte("PONG")), nil
-	case c == nil || c.IsScript():
+	case c == nil || c.IsScript() || c == syntax.Cart:
 		h.tx.beyond = true
 		has := "strings, collections, keys and pools"
 		if h.tx.rules.Level < cluster.CollectionLevel {

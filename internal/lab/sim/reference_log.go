@@ -246,6 +246,7 @@ func (c *referenceLog) write(id outcome.ID, w command.Write, offset uint16) {
 		return
 	}
 	c.outcomes[id] = o
+	c.s.shop.applied(w)
 	if o.Result.BodySize() > 0 {
 		c.bodies[id] = bytes.Clone(c.state.Response(o))
 	}

@@ -34,6 +34,10 @@ func (s *sim) openSale() {
 
 func (s *sim) crowd(size int) {
 	for range size {
+		if s.shop != nil && s.chance(0.5) {
+			s.shop.buy()
+			continue
+		}
 		kinds := buyers
 		if s.pools && s.chance(0.5) {
 			kinds = poolBuyers

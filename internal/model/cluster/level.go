@@ -27,6 +27,7 @@ const (
 
 	CollectionLevel Level = 11 // the types of collection, their commands, and the kinds of reply that those give
 	WarningLevel    Level = 11 // a node warns its neighbours that it may pause
+	CartLevel       Level = 11 // the calls of carts, and the keys that those add to a list
 	ArchiveLevel    Level = 11 // nodes give an archive their entries and its cuts
 )
 

@@ -1,10 +1,10 @@
 package command
 
-// EndsHold reports whether w has the form of a confirm or a release: it tests for a token, or claims or returns a pool's units.
+// EndsHold reports whether w has the form of a confirm or a release: it tests for a token, claims or returns a pool's units, or is a cart's.
 // Such a write goes first in a queue, since its buyer has a seat already. The form decides nothing else.
 func (w Write) EndsHold() bool {
 	if w.Kind() != Txn {
-		return false
+		return w.IsCartCall()
 	}
 	for step := range w.Steps() {
 		if step.Op == IfEqual || step.Op == Claim || step.Op == Unreserve {
@@ -12,4 +12,12 @@ func (w Write) EndsHold() bool {
 		}
 	}
 	return false
+}
+
+// The numbers of the calls that confirm, refund and finish carts.
+const FirstCartCall, LastCartCall = 215, 218
+
+// IsCartCall reports whether w is one of those.
+func (w Write) IsCartCall() bool {
+	return w.Kind() == General && FirstCartCall <= w.Call().Number() && w.Call().Number() <= LastCartCall
 }

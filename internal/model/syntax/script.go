@@ -26,7 +26,7 @@ func ScriptKeys(args [][]byte) (KeyRange, error) {
 func (c *Command) IsScript() bool { return c.Name == "eval" || c.Name == "eval_ro" }
 
 var byName = func() map[string]*Command {
-	table := map[string]*Command{}
+	table := map[string]*Command{Cart.Name: Cart}
 	for _, c := range Commands {
 		table[c.Name] = c
 	}

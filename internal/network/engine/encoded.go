@@ -76,6 +76,9 @@ func (c *Client) Map() *cluster.Map {
 	return &m
 }
 
+// Timeout returns what each request is allowed.
+func (c *Client) Timeout() time.Duration { return c.opts.Timeout }
+
 // ElectionTimeout returns the cluster's.
 func (c *Client) ElectionTimeout() time.Duration { return c.electionTimeout() }
 

@@ -31,6 +31,9 @@ func (ss *session) cutOnce(args [][]byte) [][]byte {
 	ss.once.writes, ss.once.slot = false, front.NoSlot
 	if !ss.once.IsZero() && len(args) > 0 {
 		s := named(args[0])
+		if s != nil && s.subs != nil {
+			s = s.sub(args)
+		}
 		ss.once.writes = s != nil && (s.txn != nil || s.name == "exec")
 	}
 	return args

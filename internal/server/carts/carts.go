@@ -1,19 +1,22 @@
 // Package carts ends the locks that a loss of writes has stranded, and names the carts that it has left half sold.
 //
 // A salvage or a lossy recovery leaves each group at another instant of the old history, and a cart spans groups. So does a
-// backup that could not have them all at one instant. The steps of client/cart.lua notice that a mark is lost, but cannot mend it.
+// backup that could not have them all at one instant. The steps of a cart notice that a mark is lost, but cannot mend it.
 //
 // Only a lock says who has a part's seats and units now. A sold part may since have been refunded, and an absent one
-// sold to another buyer or deleted, and none of that shows in the cart's keys. So no part is changed unless it is locked:
+// sold to another buyer or deleted, and none of that shows in the cart's keys. So no part is changed unless it is locked,
+// or the cart was refunded as a whole:
 //
-//  1. If the record or a part says sold, the record is closed as sold. So are the locks, unless a seat shows that the cart was refunded.
-//  2. If the record says void, they are released.
-//  3. If nothing is left of a decision, the cart gets its record back, and the gateways finish it.
+//  1. If the record or a part says refunded, the record says refunding again, and the cluster refunds every part that does not.
+//  2. If the record or a part says sold, the record is closed as sold. So are the locks, unless a seat shows that the cart was refunded.
+//  3. If the record says void, they are released.
+//  4. If nothing is left of a decision, the cart gets its record back, and the cluster finishes it.
 //
 // Every other torn cart is the operator's to settle. These are writes that the cart's own steps would make, so a repair may run at any time.
 package carts
 
 import (
+	"cmp"
 	"context"
 	_ "embed"
 	"errors"
@@ -21,7 +24,9 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"time"
 
+	model "github.com/tallyhoe/verdict/internal/model/cart"
 	"github.com/tallyhoe/verdict/internal/network/engine"
 )
 
@@ -32,6 +37,7 @@ var repairScript string
 type Report struct {
 	Sold      []string    `json:"sold,omitempty"`
 	Void      []string    `json:"void,omitempty"`
+	Refunded  []string    `json:"refunded,omitempty"`
 	Reopened  []string    `json:"reopened,omitempty"`
 	Unsettled []Unsettled `json:"unsettled,omitempty"`
 }
@@ -44,9 +50,10 @@ type Unsettled struct {
 
 // Repair mends the carts of a cluster with so many groups. It connects with copies of to.
 func Repair(ctx context.Context, to engine.PlainConn, groups int) (r Report, err error) {
-	found, err := findTorn(ctx, to, groups)
 	s := store{to}
 	defer s.Close()
+	unfinished := s.awaitFinisher(ctx) // which may still act on what it had found before the loss
+	found, err := findTorn(ctx, to, groups)
 	for _, name := range slices.Sorted(maps.Keys(found)) {
 		if c := found[name]; c == nil {
 			r.Unsettled = append(r.Unsettled, Unsettled{Name: name})
@@ -54,11 +61,56 @@ func Repair(ctx context.Context, to engine.PlainConn, groups int) (r Report, err
 			return r, errors.Join(err, fmt.Errorf("cart %s: %w", name, failure))
 		}
 	}
-	return r, err
+	if err == nil && unfinished == nil {
+		unfinished = s.awaitFinisher(ctx)
+	}
+	return r, cmp.Or(err, unfinished)
+}
+
+// awaitFinisher waits until the cluster has finished the carts that it is at now. It gives up once none has ended for a while.
+func (s *store) awaitFinisher(ctx context.Context) error {
+	const patience, pause = 30 * time.Second, 20 * time.Millisecond
+	for _, list := range model.Lists {
+		key := list.Unfinished()
+		left, err := s.one(ctx, "EXISTS", key) // below level 11, there is no such key, and no ZCOUNT
+		if err != nil {
+			return err
+		} else if left.N == 0 {
+			continue
+		}
+		newest, err := s.one(ctx, "ZREVRANGE", key, "0", "0", "WITHSCORES")
+		score := "-inf"
+		for element := range newest.Elements() {
+			score = string(element.Body)
+		}
+		for moved := time.Now(); err == nil && left.N > 0; time.Sleep(pause) {
+			before := left.N
+			left, err = s.one(ctx, "ZCOUNT", key, "-inf", score)
+			if left.N != before {
+				moved = time.Now()
+			} else if time.Since(moved) > patience {
+				return fmt.Errorf("the cluster cannot finish the carts in %s; see that every group serves", key)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readInstant reads c's states until they stand still. They only move forward, so they were then all so at one instant.
+func (s *store) readInstant(ctx context.Context, c *cart) error {
+	for {
+		record, marks := c.record, c.marks
+		if err := s.readStates(ctx, c); err != nil || c.record == record && slices.Equal(c.marks, marks) {
+			return err
+		}
+	}
 }
 
 func (s *store) repair(ctx context.Context, c *cart, r *Report) error {
-	err := s.readStates(ctx, c)
+	err := s.readInstant(ctx, c)
 	if err == nil && c.lacksNote {
 		err = s.eachPart(ctx, c, "sold", "sold")
 	}
@@ -66,6 +118,9 @@ func (s *store) repair(ctx context.Context, c *cart, r *Report) error {
 		return err
 	}
 	switch {
+	case c.wasRefunded():
+		r.Refunded = append(r.Refunded, c.name)
+		return s.step(ctx, c, c.list, "refund", 0)
 	case c.record == "void":
 		if !c.has("sold") {
 			r.Void = append(r.Void, c.name)
@@ -81,13 +136,17 @@ func (s *store) repair(ctx context.Context, c *cart, r *Report) error {
 		if err != nil && !refunded {
 			return err
 		}
-		// Last, so that an interrupted repair hides no lock from the gateways. But they must not finish a refunded cart.
+		// Last, so that an interrupted repair hides no lock from the finisher. But that must not finish a refunded cart.
+		whole, closing := !(refunded && c.has("lock")) && !c.lacksPart(), "close-torn"
+		if whole {
+			closing = "close"
+		}
 		if c.record == "" || c.record == "open" {
-			if err := s.step(ctx, c, c.list, "close", 0); err != nil {
+			if err := s.step(ctx, c, c.list, closing, 0); err != nil {
 				return err
 			}
 		}
-		if stillLocked := refunded && c.has("lock"); !stillLocked && !c.lacksPart() {
+		if whole {
 			r.Sold = append(r.Sold, c.name)
 			return nil
 		}

@@ -2,7 +2,6 @@ package carts
 
 import (
 	"context"
-	"encoding/json"
 	"regexp"
 	"slices"
 	"strconv"
@@ -12,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	model "github.com/tallyhoe/verdict/internal/model/cart"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/value"
 	"github.com/tallyhoe/verdict/internal/network/engine"
@@ -20,7 +20,7 @@ import (
 // A cart is what a record, or a note, says.
 type cart struct {
 	name, list string
-	parts      string // JSON, as client/cart.lua wrote it
+	parts      string // JSON, as in its record
 	tags       []string
 
 	// The states of its record and of each part. That of a key that was lost, or is not yet written, is empty.
@@ -56,12 +56,18 @@ func (c *cart) has(mark string) bool { return slices.Contains(c.marks, mark) }
 
 func (c *cart) lacksPart() bool { return c.has("") || c.has("void") }
 
-// isTorn reports whether the gateways might not bring c to a true end.
+func (c *cart) wasRefunded() bool { return c.record == "refunded" || c.has("refunded") }
+
+// isTorn reports whether the finisher might not bring c to a true end.
 func (c *cart) isTorn() bool {
-	switch c.record {
-	case "sold":
+	switch {
+	case c.record == "refunding":
+		return false
+	case c.wasRefunded():
+		return c.has("lock") || c.has("sold") || c.record != "refunded" && c.record != deleted
+	case c.record == "sold":
 		return c.has("lock") || c.lacksPart()
-	case "void":
+	case c.record == "void":
 		return c.has("lock") || c.has("sold")
 	}
 	return c.has("lock") && c.record != "open" || c.has("sold") && (c.record == "" || c.has("lock") || c.lacksPart())
@@ -141,31 +147,17 @@ func (s *store) scanGroup(ctx context.Context, groupKey string, report func(stri
 }
 
 func (s *store) lacksRecord(ctx context.Context, name string) (bool, error) {
-	const lists = 16 // as in every client
 	var reads [][]string
-	for i := range lists {
-		reads = append(reads, []string{"EXISTS", "{carts:" + strconv.Itoa(i) + "}:order:" + name})
+	for _, list := range model.Lists {
+		reads = append(reads, []string{"EXISTS", list.Record(name)})
 	}
 	replies, err := s.all(ctx, reads)
 	return !slices.ContainsFunc(replies, value.Value.Won), err
 }
 
-// tagsOf returns the tag of each part. Keys are any bytes, which encoding/json would damage, so it is given a rune for each.
 func tagsOf(parts string) (tags []string) {
-	runes := make([]rune, len(parts))
-	for i := range runes {
-		runes[i] = rune(parts[i])
-	}
-	var decoded [][1]string
-	if json.Unmarshal([]byte(string(runes)), &decoded) != nil {
-		return nil // the key is not a cart's
-	}
-	for _, part := range decoded {
-		var tag []byte
-		for _, r := range part[0] {
-			tag = append(tag, byte(r))
-		}
-		tags = append(tags, string(tag))
+	for _, part := range model.Parse(parts) {
+		tags = append(tags, part.Tag)
 	}
 	return tags
 }
@@ -173,12 +165,12 @@ func tagsOf(parts string) (tags []string) {
 func (s *store) readStates(ctx context.Context, carts ...*cart) error {
 	var reads [][]string
 	for _, c := range carts {
-		read := func(tag, infix string) {
-			reads = append(reads, []string{"GETRANGE", tag + infix + c.name, "0", "3"}, []string{"PTTL", "verdict/cart:" + c.name + ":" + tag})
+		read := func(tag, key string) {
+			reads = append(reads, []string{"GETRANGE", key, "0", strconv.Itoa(len(model.Refunding))}, []string{"PTTL", model.Note(tag, c.name)})
 		}
-		read(c.list, ":order:")
+		read(c.list, model.List(c.list).Record(c.name))
 		for _, tag := range c.tags {
-			read(tag, "/cart:")
+			read(tag, model.Mark(tag, c.name))
 		}
 	}
 	replies, err := s.all(ctx, reads)
@@ -189,7 +181,8 @@ func (s *store) readStates(ctx context.Context, carts ...*cart) error {
 		var states []string
 		var notes []time.Duration
 		for range 1 + len(c.tags) {
-			states, notes = append(states, string(replies[0].Body)), append(notes, time.Duration(replies[1].N)*time.Millisecond)
+			state, _ := model.CutRecord(string(replies[0].Body))
+			states, notes = append(states, string(state)), append(notes, time.Duration(replies[1].N)*time.Millisecond)
 			replies = replies[2:]
 		}
 		c.record, c.marks = states[0], states[1:]

@@ -1,4 +1,5 @@
--- One step of a cart's repair. Each may be repeated. client/cart.lua describes the keys.
+-- One step of a cart's repair. Each may be repeated. Package cart describes the keys.
+-- The cluster may be finishing the cart too, so a step tests what it changes.
 local key, call, step, cart, parts, at, list, noteMs = KEYS[1], redis.call, unpack(ARGV)
 local order, open, note = key .. ':order:' .. cart, key .. ':open:' .. cart, 'verdict/cart:' .. cart .. ':' .. key
 
@@ -9,10 +10,17 @@ end
 if step == 'reopen' then
   if call('SET', order, 'open ' .. parts, 'NX') then call('SET', open, '') end
   return leaveNote()
-elseif step == 'close' then
+elseif step == 'refund' then
+  call('DEL', open)
+  call('SET', order, 'refunding ' .. parts)
+  return leaveNote()
+elseif step == 'close' or step == 'close-torn' then
+  local state = call('GETRANGE', order, 0, 3)
+  if state ~= '' and state ~= 'open' then return end
   call('DEL', open)
   call('SET', order, 'sold ' .. parts)
-  return leaveNote()
+  leaveNote()
+  return step == 'close' and 'sold' or 'pending' -- which the outbox calls torn
 end
 
 local mark, items = key .. '/cart:' .. cart, cjson.decode(parts)[tonumber(at)][2]

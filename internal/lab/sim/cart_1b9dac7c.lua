@@ -89,8 +89,6 @@ if step == 'open' or step == 'resume' then
   return {cjson.decode(record:sub(6))[1][1], result == 'open' and 'lock' or 'is-' .. result, cart, key, record:sub(6), '1'}
 elseif step == 'close' then
   if call('DEL', open) == 1 and call('EXISTS', order) == 1 then call('SETRANGE', order, 0, ARGV[3]) end
-  -- Parts that were sold and then deleted look void to a gateway that has stalled meanwhile.
-  if ARGV[3] == 'void' and call('GETRANGE', order, 0, 3) ~= 'void' then return 'pending' end
   return ARGV[4] or ARGV[3]
 end
 

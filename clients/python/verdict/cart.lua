@@ -1,1 +1,0 @@
-../../../client/cart.lua

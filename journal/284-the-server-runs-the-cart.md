@@ -1,0 +1,57 @@
+# 284. The server runs the cart
+
+## The problem
+
+[The cart of 1b9dac7c](140-the-cart.md) was a script that each gateway ran step by step. A model that built a sale with it found it right, and found these gaps:
+
+- Three tags took eight writes in turn, each with 4 KB of Lua.
+- Nothing refunded a cart. Freeing it tag by tag could stop halfway, and the cart said `sold` after another buyer had its seat.
+- Sellers had to run a finisher, and a payment worker could miss a sale that was refunded before it read the feed.
+- A script cannot say that it finishes something. So a begun cart stayed locked when there was no room for outcomes, or for a note ([roll-2](bugs/roll-2-a-locked-cart-needs-room-for-its-notes.md)).
+- No simulator ran it.
+
+## The design
+
+The keys and the argument of 140 stay, so that old gateways can work on the same carts. [Package `cart`](../internal/model/cart/cart.go) lists the keys.
+
+1. `CART CONFIRM` writes the record. It is one write in one group, so its verdict, `FATE` and `CANCEL` are the ordinary ones.
+2. The leader of that group sees the cart in a sorted set, and [locks all parts side by side](../internal/core/finisher/run.go). Its node forwards each step like a client's write, so it needs no replica of their groups.
+3. If none is void, it sells them side by side. Otherwise it releases them.
+4. It closes the record. That write appends the result to the outbox.
+5. `CART REFUND` turns a sold record to `refunding`. Each part is freed in the write that turns its mark to `refunded`, so once. The record then closes again.
+
+`CART WAIT` only reads. It says `sold` when all marks do, a round before the record. So a refund can meet an open record. It then leaves a wish in the open key, which the close takes up.
+
+A new leader starts each open cart from its first step. The argument of 140 holds for steps side by side: nobody sells before a round has found no void mark, and a first void mark needs a part without one.
+
+| Decision | Option | Why not |
+|---|---|---|
+| Only the leader drives | The origin drives, and the leader takes over carts that stay open (the first design) | Two drivers, and a timer between them. The Go client and the proxy send to the leader anyway. |
+| A sorted set of unfinished carts | List the tag for open keys, as gateways did | The tag holds every record ever made, so a failover would wait for a walk over millions of keys. Each term still lists it once, 1,024 keys a tick, for carts from below level 11. |
+| | Watch each applied change (argued) | Every plain write would pay for a test. Now a leader of one of the 16 lists looks up one key in each turn, and other groups do nothing. |
+| `WAIT` polls, at a quarter of the time waited | Have the finisher notify it (argued) | It would work only at the leader's node, and a torn cart still needs its parts read. The Go client runs the same [`Watch`](../internal/model/cart/watch.go) itself, since a blocked command would look to its window like a slow node. |
+| The record says `refunded` in full | Four letters, like the other states | An old gateway would take the unknown state for a result, or close a refund as `sold`. With the longer word its comparison of contents fails, and it gets `BADCART`. |
+| An outbox entry has only the name and the result | Add the cart's data | With no worker, nothing may be trimmed, and the data would be kept twice for good. |
+| | Append only once a consumer group exists | A worker that starts late would miss sales. |
+| A lock on a part that has no mark and no holds makes it void | Take a note for proof that the part was sold, and deleted | A name that is used again within the week would be called sold with nothing. |
+
+**Limits.** Steps pass the memory limit and every shortage of outcomes, since the carts that have begun bound them. A group that is full can still get void marks of carts that begin in other groups, until those are full too.
+
+**Old gateways** close records in their script. So a script whose one key is a list is followed: if the record that it names has changed, the same write updates the sorted set and the outbox.
+
+**After a loss of writes,** the finisher starts before the repair, where gateways had been told to wait for it. A record that was open before the loss may have been sold, and freed by bare commands since.
+So for such a record the finisher looks at all parts first. If one is sold, it locks nothing, and if a sold seat is gone, it sells nothing. The repair waits for the finisher, and reads a torn cart until it stands still.
+
+## Tests
+
+The simulator's script `carts` has buyers of both releases, refunds, cancellations, late holds and an upgrade, under storms and shortages. [Its judge](../internal/lab/sim/shop_judge.go) checks the cart after every write that names it, every answer, the pools and the outbox.
+Seven wrong variants are planted bugs.
+
+**What it found.** In 5 of the first 200 seeds a refund was lost. A node that had heard of `finalize` sent it to a leader that had not, and an old gateway closed the record in an entry of level 10, where scripts are not followed. Such a leader now refuses the refund.
+
+Tests that changed, since the mechanism that they named is gone:
+
+- The conformance call `finish` is replaced by a repeated `cart`, and the audit's and the example's loops of `FinishCarts` are gone. The same results are demanded.
+- Tests that write torn carts, or play a paused gateway, run the released script with its key named twice. The finisher then leaves those carts alone, as it does below level 11. They now also ask `CART WAIT`.
+- TestAStalledGatewayDoesNotCallASoldCartVoid asks `CART WAIT`, since the mended script no longer exists.
+- TestALockedCartWithoutNotesIsSoldAtTheMemoryLimit and TestARepairNamesOrFinishesARefundThatIsPartlyLost were expected to fail. They use the new commands, and pass.
