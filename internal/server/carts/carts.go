@@ -78,14 +78,10 @@ func (s *store) awaitFinisher(ctx context.Context) error {
 		} else if left.N == 0 {
 			continue
 		}
-		newest, err := s.one(ctx, "ZREVRANGE", key, "0", "0", "WITHSCORES")
-		score := "-inf"
-		for element := range newest.Elements() {
-			score = string(element.Body)
-		}
+		newest, err := s.one(ctx, "EVAL_RO", "return redis.call('ZREVRANGE', KEYS[1], 0, 0, 'WITHSCORES')[2] or '-inf'", "1", key)
 		for moved := time.Now(); err == nil && left.N > 0; time.Sleep(pause) {
 			before := left.N
-			left, err = s.one(ctx, "ZCOUNT", key, "-inf", score)
+			left, err = s.one(ctx, "ZCOUNT", key, "-inf", string(newest.Body))
 			if left.N != before {
 				moved = time.Now()
 			} else if time.Since(moved) > patience {
