@@ -55,3 +55,4 @@ Tests that changed, since the mechanism that they named is gone:
 - Tests that write torn carts, or play a paused gateway, run the released script with its key named twice. The finisher then leaves those carts alone, as it does below level 11. They now also ask `CART WAIT`.
 - TestAStalledGatewayDoesNotCallASoldCartVoid asks `CART WAIT`, since the mended script no longer exists.
 - TestALockedCartWithoutNotesIsSoldAtTheMemoryLimit and TestARepairNamesOrFinishesARefundThatIsPartlyLost were expected to fail. They use the new commands, and pass.
+- TestNoScriptCanGiveAnErrorThatSpeaksForTheServer lets a script say `BADCART` and `TORN`, which are new in the table of errors. Old gateways' scripts always have.

@@ -23,7 +23,7 @@ var reservedStarts = append(ownCodes(),
 // ownCodes returns those of the server's codes that a command cannot give as its own failure.
 func ownCodes() (codes []string) {
 	for _, r := range refusal.All {
-		if r.Code != "ERR" && r.Code != "WRONGTYPE" {
+		if !slices.Contains([]string{"ERR", "WRONGTYPE", "BADCART", "TORN"}, r.Code) { // old gateways' carts are scripts
 			codes = append(codes, r.Code)
 		}
 	}

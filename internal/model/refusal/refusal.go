@@ -46,6 +46,8 @@ var All = []Refusal{
 	{"IDREUSED", "The ID belongs to a different command", None, NewID},
 	{"REFUSED", "The node cannot confirm that a read is current, or is [overloaded](connections.md#back-pressure)", None, Again},
 	{"TRIMMED", "The [changes after a cursor](#listing-a-tag-and-following-changes) are no longer kept; list again", None, Never},
+	{"BADCART", "The [cart](#carts) is malformed or absent, or its name has other contents", None, Mended},
+	{"TORN", "A part of the cart [was lost](lost-majority.md#carts) or deleted", None, Mended},
 	{"NOPROTO", "`HELLO` named another version than 2 or 3", None, Mended},
 	{"NOTBUSY", "`SCRIPT KILL` has nothing to kill", None, Never},
 	{"NOAUTH", "The connection has not logged in", NotThisCopy, Mended},
