@@ -281,7 +281,7 @@ func TestAFailoverCommitsTheBacklogOfNewClients(t *testing.T) {
 		gw.submit(2500)
 		gw.callers = all
 	}
-	if got := f.failover(capacity/10, 50*ms); got.failed > 0 || got.lastSettled > electionTimeout {
+	if got := f.failover(capacity/10, 50*ms); got.failed > 0 || max(got.lastVerdict, got.lastSettled) > electionTimeout {
 		t.Errorf("%+v", got)
 	}
 }
