@@ -233,4 +233,5 @@ Models wrote and checked all of it. An entry describes the code of its time, and
 - [255. A node warns of its own pauses](255-a-node-warns-of-its-pauses.md)
 - [256. The window on five servers](256-the-window-on-five-servers.md)
 - [275. The order of a resent pipeline](275-the-order-of-a-resent-pipeline.md)
+- [291. Testing where the new features meet](291-testing-where-features-meet.md)
 - [284. The server runs the cart](284-the-server-runs-the-cart.md)
