@@ -271,7 +271,7 @@ func (c *collector) act(ctx context.Context) {
 		r := c.exchange(words)
 		op.Return = history.Now()
 		switch e := r.Elements; {
-		case read && r.Kind != "" && (r.Kind != "-" || strings.HasPrefix(r.Text, "WRONGTYPE")):
+		case read && r.Kind != "" && (r.Kind != "-" || strings.HasPrefix(r.Text, "WRONGTYPE") || strings.HasPrefix(r.Text, "NOGROUP")):
 			op.Answer, op.Result = history.Served, resultOnCollections(r)
 		case !read && len(e) == 6 && !strings.HasPrefix(e[5].Text, "COMMITTED"):
 			number := func(i int) uint64 { n, _ := strconv.ParseUint(e[i].Text, 10, 64); return n }

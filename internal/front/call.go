@@ -105,7 +105,11 @@ func (k *Call) Finished(*request.Request) {
 	if r := k.Request(); k.once && k.state == running && k.Slot != NoSlot && !r.Skipped && !decided(r) {
 		p.openIDs.add(r.Group, k.Slot, r.ID) // here, before the Cluster goes on to the next write
 	}
-	if p.finished.push(k) {
+	k.handBack()
+}
+
+func (k *Call) handBack() {
+	if p := k.pipeline; p.finished.push(k) {
 		p.driver.Wake()
 	}
 }

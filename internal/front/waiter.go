@@ -39,6 +39,11 @@ type waiter struct {
 	interrupted bool
 }
 
+// A resumer has its call collected, though the call's own request has not finished.
+type resumer struct{ *Call }
+
+func (r resumer) Finished(*request.Request) { r.handBack() }
+
 type stage uint8
 
 const (
@@ -105,7 +110,7 @@ func (p *Pipeline) startWaiter(k *Call) {
 		latest := p.Now + min(longestNamedWait, cmp.Or(retention/4, longestNamedWait))
 		w.until = min(cmp.Or(w.until, latest), latest)
 	}
-	w.place = place{owner: k, group: r.Group}
+	w.place = place{owner: resumer{k}, group: r.Group}
 	p.env.lines.join(&w.place, keys(), w.Line)
 	k.Kept += waiterCost + placeCost*len(w.in) + 2*len(k.Buf) + len(w.Probe)
 	if p.tagged {
@@ -126,7 +131,7 @@ func (p *Pipeline) look(k *Call) {
 		return
 	}
 	w.Probe.SetLimit(4<<10 + 16*len(w.Probe)) // an error, or an ID for each key
-	w.probe = request.Request{Kind: request.Read, Group: w.group, Slot: int16(k.Slot), Source: p.ID, Owner: k, Query: w.Probe, Waited: k.Waited()}
+	w.probe = request.Request{Kind: request.Read, Group: w.group, Slot: int16(k.Slot), Source: p.ID, Owner: w.owner, Query: w.Probe, Waited: k.Waited()}
 	w.stage, k.state, k.began = probing, running, p.Now
 	p.batch = append(p.batch, &w.probe)
 }
@@ -252,6 +257,9 @@ func (p *Pipeline) endWait(k *Call) {
 
 func (p *Pipeline) giveEmpty(k *Call) {
 	w := k.waiter
+	if k.once {
+		p.LeaveOpen(k.Slot, k.Request().ID)
+	}
 	reply, _ := value.Cut(w.empty)
 	k.state, k.form = answered, func(dst []byte, k *Call) []byte {
 		if w.named {

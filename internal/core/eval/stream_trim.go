@@ -84,6 +84,9 @@ func (s *stream) trim(tr trim) (removed uint64) {
 		return 0
 	}
 	before, blocks := s.length, 0
+	if !tr.roughly && s.trimFirstBlock(tr) { // as with most appends to a capped stream
+		return before - s.length
+	}
 	if !tr.roughly && (tr.byLength && tr.length < s.length/2 || tr.byID && s.seek(tr.id) > s.Len()/2) {
 		blocks, s.length = s.countKept(tr)
 	} else {
@@ -127,11 +130,13 @@ func (s *stream) countKept(tr trim) (blocks int, left uint64) {
 	return blocks, left
 }
 
-func (s *stream) trimFirstBlock(tr trim) {
+// trimFirstBlock reports whether one of its entries stays.
+func (s *stream) trimFirstBlock(tr trim) (done bool) {
 	m := s.blockAt(0)
 	start, end := 0, 0
 	for e := range block(m.Payload).entries() {
-		if !tr.takes(e.id, s.length-1) {
+		done = !tr.takes(e.id, s.length-1)
+		if done {
 			break
 		}
 		if end == 0 {
@@ -142,6 +147,7 @@ func (s *stream) trimFirstBlock(tr trim) {
 	if end > 0 {
 		s.replace(0, m, block(m.Payload).without(start, end))
 	}
+	return done
 }
 
 // minMoved is the least number of blocks whose removal is worth moving the rest of their stream.

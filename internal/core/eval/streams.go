@@ -128,8 +128,9 @@ func xadd(t *Tx, args [][]byte) value.Value {
 	if !s.last.before(a.id) {
 		return errOldEntryID
 	}
-	s.add(a.id, a.fields)
-	s.trim(a.trim)
+	if closed := s.add(a.id, a.fields); closed || !a.roughly { // a block goes for each that comes
+		s.trim(a.trim)
+	}
 	s.save()
 	return a.id.reply()
 }

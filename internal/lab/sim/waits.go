@@ -96,7 +96,7 @@ func (w *waits) block() {
 	}
 	words := []string{"XREAD", "BLOCK", fmt.Sprint(b.block.Milliseconds()), "STREAMS", b.key, "$"}
 	if s.chance(0.7) {
-		b.prefix, b.consumer = pick(s.rand, "", "", "", "ONCE"), fmt.Sprint("c", len(w.waiters))
+		b.prefix, b.consumer = pick(s.rand, "", "", "", "ONCE"), fmt.Sprint("c", len(w.batches))
 		b.resends = b.prefix != ""
 		words = slices.Concat([]string{"XREADGROUP", "GROUP", "g", b.consumer, "COUNT", "1"}, words[1:5], []string{">"})
 	}
@@ -106,7 +106,7 @@ func (w *waits) block() {
 
 // idle has some clients wait on empty streams in a whole cluster. Each may log one write, which makes its consumer or has its ID.
 func (w *waits) idle() {
-	for range 6 {
+	for range 9 {
 		w.block()
 	}
 	w.s.pass(10 * timeout)
@@ -115,10 +115,23 @@ func (w *waits) idle() {
 			w.s.fail("idle-waiter", "%q has made %d writes", b.commands[0].words, len(st.writes))
 		}
 	}
+	w.remakeGroup(awaitedKeys[0])
+}
+
+// remakeGroup makes one change that must end all waits in a group.
+func (w *waits) remakeGroup(key string) {
+	inGroup := func(b *blocked) bool { return b.key == key && b.consumer != "" }
+	w.send(&batch{}, "XGROUP", "DESTROY", key, "g")
+	w.s.await("the consumers to learn that their group is gone", func() bool {
+		return !w.batches[len(w.batches)-1].open() && !slices.ContainsFunc(w.waiters, func(b *blocked) bool { return inGroup(b) && b.open() })
+	})
+	w.waiters = slices.DeleteFunc(w.waiters, inGroup)
+	w.send(&batch{}, "XGROUP", "CREATE", key, "g", "0")
+	w.s.await("the group to be made again", func() bool { return !w.batches[len(w.batches)-1].open() })
 }
 
 // open reports whether b's client still waits.
-func (b *blocked) open() bool {
+func (b *batch) open() bool {
 	return slices.ContainsFunc(b.streams, func(st *stream) bool { return st.ended == 0 })
 }
 
@@ -150,9 +163,9 @@ func (w *waits) isOwed(b *blocked, e family.Reply) bool {
 
 // release adds an entry for a client that still waits, once all else is done. It reports whether all have ended.
 func (w *waits) release() bool {
-	i := slices.IndexFunc(w.waiters, (*blocked).open)
+	i := slices.IndexFunc(w.waiters, func(b *blocked) bool { return b.open() })
 	adding := slices.ContainsFunc(w.batches, func(b *batch) bool {
-		return slices.Contains(b.commands[0].words, "XADD") && len(b.streams) > 0 && b.streams[0].ended == 0
+		return slices.Contains(b.commands[0].words, "XADD") && b.open()
 	})
 	if i >= 0 && !adding && w.settled() {
 		w.add(w.waiters[i].key)
