@@ -130,12 +130,14 @@ func (v vault) testRoles(t *testing.T) {
 	id := client.NewID()
 	for _, write := range [][]any{
 		{"SET", "role", "x"}, {"DEL", "role"}, {"TXN", "THEN", "DEL", "role"}, {"REQ", id, "DEL", "role"}, {"CANCEL", "role", id},
+		{"HOLDBEST", "{role}", "x", 1, "PX", 1000, "1-2"},
 	} {
 		reader.expectError("NOPERM", write...)
 	}
 	reader.expectError("WRONGPASS", "AUTH", "writer", "guess")
 	reader.expectError("NOPERM", "DEL", "role")
 	reader.expect("writer", "GET", "role")
+	reader.expect(2, "SEATSLEFT", "{role}", "1-2")
 
 	// The refusal of an unknown verb lists them all, so a new one is tested too.
 	_, verbs, _ := strings.Cut(string(v.dial(t, auth.Admin).do("VERDICT", "?").(errorReply)), "try one of ")

@@ -10,8 +10,8 @@ import (
 	"github.com/tallyhoe/verdict/internal/lab/history"
 )
 
-// rowStyles replace the usual ones in a run with [Config.Seats].
-var rowStyles = []style{{write: (*buyer).bestSeats, rows: true}, {write: (*buyer).bestSeats, rows: true, plain: true}}
+// rowStyles replace the usual ones in a run with [Config.Seats]. No write is plain, since the checker cannot tell which seats an open HOLDBEST took.
+var rowStyles = []style{{write: (*buyer).bestSeats, rows: true}}
 
 // rows returns a show's eight numbered seats. The first row lies in two of a replica's blocks.
 func (t tag) rows() client.Section {
