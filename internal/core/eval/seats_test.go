@@ -19,7 +19,8 @@ func TestTheBestSeatsAreTheFirstFreeOnesInTheSellersOrder(t *testing.T) {
 		"seatsleft {g} A:1-6 B:1-4 -> :7",
 		"holdbest {g} bob 3 px 100 A:1-6 B:1-4 -> [${g}B:2 ${g}B:3 ${g}B:4]",
 		"holdbest {g} cy 3 px 100 A:1-6 B:1-4 -> nil",
-		"holdbest {g} cy 2 px 200 A:1-3 A:4-6 -> nil", // an aisle
+		"holdbest {g} cy 2 px 200 A:1-3 A:4-6 -> nil",     // an aisle
+		"holdbest {g} cy 2 px 200 C:63-63 C:64-64 -> nil", // and one between blocks
 		"holdbest {g} cy 2 px 200 A:1-6 -> [${g}A:3 ${g}A:4]",
 		"get {g}A:4 -> $cy", "pttl {g}A:4 -> :200",
 		"seatsleft {g} A:1-6 B:1-4 -> :2",
