@@ -1,7 +1,7 @@
 // Seats, pools, carts and the feed of a Verdict cluster, through `verdict proxy`. See docs/gateways.md.
 import { Connections, Refused, Trimmed, Unavailable, Unexecuted, slotOfKey } from "./connection.mjs";
 import { newId } from "./id.mjs";
-import { decode, encode } from "./text.mjs";
+import { decode } from "./text.mjs";
 
 export { once } from "./adapter.mjs";
 export { Refused, Trimmed, Unavailable, newId };
@@ -150,9 +150,8 @@ export class Verdict {
    * Returns a bit for each seat of those rows, the highest of each byte first. It is 1 if the seat is taken.
    * @param {string} prefix @param {string[]} rows @returns {Promise<Uint8Array>}
    */
-  async seatMap(prefix, rows) {
-    const bits = encode(await this.#proxy.ask("SEATMAP", prefix, ...rows));
-    return Buffer.isBuffer(bits) ? bits : Buffer.from(String(bits));
+  seatMap(prefix, rows) {
+    return this.#proxy.ask("SEATMAP", prefix, ...rows);
   }
 
   /**

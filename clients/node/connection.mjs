@@ -117,7 +117,8 @@ export class Connections {
     const connection = this.#connections[place] ??= this.#connect();
     try {
       const option = name === "CANCEL" && connection.call("CLIENT", "SETINFO", "WON", "yes"); // the result alone may not tell who won
-      return decode((await Promise.all([option, connection.callBuffer(name, words)]))[1]);
+      const [, reply] = await Promise.all([option, connection.callBuffer(name, words)]);
+      return name === "SEATMAP" ? reply : decode(reply); // bits are not text
     } catch (e) {
       const broken = /** @type {Error} */ (e).name !== "ReplyError";
       if (broken && this.#connections[place] === connection) {
