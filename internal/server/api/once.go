@@ -15,7 +15,8 @@ import (
 type onceID struct {
 	outcome.ID
 	writes bool // the command is a write or an EXEC
-	slot   int  // of that, once it is known
+	exec   bool
+	slot   int // of that, once it is known
 }
 
 // cutOnce returns the command without its prefix. One that is malformed stays, and [once] says why.
@@ -34,7 +35,8 @@ func (ss *session) cutOnce(args [][]byte) [][]byte {
 		if s != nil && s.subs != nil {
 			s = s.sub(args)
 		}
-		ss.once.writes = s != nil && (s.txn != nil || s.name == "exec")
+		ss.once.exec = s != nil && s.name == "exec"
+		ss.once.writes = ss.once.exec || s != nil && s.txn != nil
 	}
 	return args
 }
