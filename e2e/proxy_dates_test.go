@@ -67,10 +67,7 @@ func TestShortOutagesInTurnUseUpAPipelinesTimeout(t *testing.T) {
 	c := startCluster(t, local.Config{Nodes: 1})
 	node, p := c.Nodes()[0], startSidecar(t, c, "--timeout", "1s")
 	conn := dial(t, p.addr)
-	reads := 50_000
-	if raceDetector() { // the proxy then refuses 6,000 a second, and would reach the last only after the outages
-		reads = 4000
-	}
+	const reads = 50_000
 	node.Pause()
 	go io.WriteString(conn, strings.Repeat("MGET a b\r\n", reads))
 	last := make(chan any, 1)

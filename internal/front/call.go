@@ -72,6 +72,7 @@ type Style struct {
 type Label struct {
 	Name     string // in lower case; a subcommand's is "parent|child"
 	IsScript bool
+	Copies   bool // it may fill one key from others, so its size says nothing of its work
 }
 
 // NoSlot is the slot of a call that has no order to keep.

@@ -1,43 +1,55 @@
 package front
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/lease"
 )
 
-// A Delay is the time that a proxy's connection has lately lost in waiting for groups that did not serve.
+// mostGaps bounds what a Delay keeps. Beyond it the two oldest become one, which is as long as both.
+const mostGaps = 16
+
+// A Delay is the times that a proxy's connection has lost in waiting for groups that did not serve.
 //
 // A command's timeout begins when the proxy begins the command, so a queue uses up none of it. But a delay does, for all
-// that waited behind it. Otherwise the timeouts of one pipeline would add up in an outage, until its library sent it all again.
+// that waited through it. Otherwise the timeouts of one pipeline would add up in an outage, until its library sent it all again.
 type Delay struct {
-	lost time.Duration
-	last lease.Gap
+	gaps   []lease.Gap // oldest first, and apart
+	latest lease.Gap   // the group's own silence, at the last of them
 }
 
 // Note records that a command which began at the given time still waits now, and that its group has served nothing for so long.
-// Under half a lease, that is no sign of a fault. A wait that follows the last within calm adds to it.
-func (d *Delay) Note(began, unserved, now, calm time.Duration) {
+// Under half a lease, that is no sign of a fault.
+func (d *Delay) Note(began, unserved, now time.Duration) {
 	if unserved < lease.Bound/2 {
 		return
 	}
 	from := max(began, now-unserved)
-	if from-d.last.To > calm {
-		*d = Delay{}
+	if len(d.gaps) > 0 && from <= d.latest.To {
+		d.gaps[len(d.gaps)-1].To = now
+	} else {
+		d.gaps = append(d.gaps, lease.Gap{From: from, To: now})
 	}
-	d.lost += max(now-max(from, d.last.To), 0)
-	d.last = lease.Gap{From: now - unserved, To: now}
+	if len(d.gaps) > mostGaps {
+		d.gaps[1].From -= d.gaps[0].To - d.gaps[0].From
+		d.gaps = slices.Delete(d.gaps, 0, 1)
+	}
+	d.latest = lease.Gap{From: now - unserved, To: now}
 }
 
-// Charge returns how much of its timeout a command has used up, if it may have been sent so long ago.
-func (d *Delay) Charge(age, now, calm time.Duration) time.Duration {
-	if now-d.last.To > calm {
-		return 0
+// Charge returns how much of its timeout a command has used up, if it may have been sent at that time.
+func (d *Delay) Charge(sent time.Duration) (lost time.Duration) {
+	for _, gap := range slices.Backward(d.gaps) {
+		if gap.To <= sent {
+			break
+		}
+		lost += gap.To - max(gap.From, sent)
 	}
-	return max(min(age, d.lost), 0)
+	return lost
 }
 
 // Outage reports whether a command is still waiting now, and its group has served nothing for longer than a lease.
 func (d *Delay) Outage(now time.Duration) bool {
-	return d.last.To == now && now-d.last.From > lease.Bound
+	return d.latest.To == now && now-d.latest.From > lease.Bound
 }

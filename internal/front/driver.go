@@ -104,6 +104,7 @@ func (p *Pipeline) Post(spare int) {
 // Rest gives back what a connection has grown. It must have no calls.
 func (p *Pipeline) Rest() {
 	p.repeats.Forget()
+	p.delay = Delay{}
 	p.dropTables()
 	p.DropUpcoming()
 }

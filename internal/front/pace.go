@@ -31,11 +31,8 @@ func (p *Pipeline) pace() Pace {
 	return Pace{Queue: timeout / 2, Timeout: p.env.Timeout, Conns: int(p.Account.budget.Conns.Load())}
 }
 
-// calm is the time after which a delay no longer counts.
-func (p *Pipeline) calm() time.Duration { return p.env.Timeout / 2 }
-
 func (p *Pipeline) windowOf(s *Label) *Window {
-	if s.IsScript {
+	if s.IsScript || s.Copies {
 		return &p.scriptWindow
 	}
 	return &p.window
@@ -71,7 +68,7 @@ func (p *Pipeline) noteDelay() {
 		return
 	}
 	began := max(k.began, k.admitted+k.Block)
-	if p.Now-began < lease.Bound/2 && !p.IsDelayed() || p.Now < began {
+	if p.Now-began < lease.Bound/2 && p.delay.Charge(k.came) == 0 || p.Now < began {
 		return
 	}
 	if p.env.latest.Load() == nil || p.env.relay == nil { // it is not attached, or has no news to give
@@ -81,7 +78,7 @@ func (p *Pipeline) noteDelay() {
 	for g := range k.groups {
 		unserved = max(unserved, p.env.relay.Unserved(g))
 	}
-	p.delay.Note(began, unserved, p.Now, p.calm())
+	p.delay.Note(began, unserved, p.Now)
 }
 
 // groups yields those that a running call may wait for.
@@ -101,8 +98,8 @@ func (k *Call) groups(yield func(cluster.GroupID) bool) {
 	}
 }
 
-// IsDelayed reports whether the dates of further input matter, since the connection has lately waited for a group that does not serve.
-func (p *Pipeline) IsDelayed() bool { return p.delay.Charge(1, p.Now, p.calm()) > 0 }
+// IsDelayed reports whether the dates of further input matter, since what is being executed has waited for a group that did not serve.
+func (p *Pipeline) IsDelayed() bool { return p.delay.Charge(p.came) > 0 }
 
 // age returns for how long k's client can have waited for it, beyond what it has asked for.
 func (k *Call) age() time.Duration {
@@ -115,7 +112,7 @@ func (k *Call) Waited() time.Duration {
 	if k.Request().FailFast {
 		return p.Now - k.read
 	}
-	return max(p.delay.Charge(k.age(), p.Now, p.calm()), k.caughtFor())
+	return max(p.delay.Charge(p.Now-k.age()), k.caughtFor())
 }
 
 // caughtFor returns 0, unless k is a write with REQ that waited at a recent election, and is owed its verdict soon. It then returns a time from before that.

@@ -73,33 +73,39 @@ func TestAWindowFillsItsWayAndKeepsItsQueueShort(t *testing.T) {
 }
 
 func TestOnlyTimeLostToFaultsUsesUpATimeout(t *testing.T) {
-	const calm, old = time.Second, time.Hour
 	var d Delay
-	expect := func(age, now, want time.Duration) {
+	expect := func(sent, want time.Duration) {
 		t.Helper()
-		if got := d.Charge(age, now, calm); got != want {
-			t.Errorf("at %v, a command of %v is charged %v, and not %v", now, age, got, want)
+		if got := d.Charge(sent); got != want {
+			t.Errorf("a command from %v is charged %v, and not %v", sent, got, want)
 		}
 	}
-	d.Note(ms, 150*ms, 10_150*ms, calm)
-	expect(old, 10_150*ms, 0)
-	d.Note(ms, 200*ms, 11_200*ms, calm)
-	d.Note(ms, 300*ms, 11_300*ms, calm)
-	expect(old, 11_900*ms, 300*ms)
+	d.Note(ms, 150*ms, 10_150*ms)
+	expect(0, 0)
+	d.Note(ms, 200*ms, 11_200*ms)
+	d.Note(ms, 300*ms, 11_300*ms)
+	expect(0, 300*ms)
 	if d.Outage(11_300 * ms) {
 		t.Error("a failover is taken for an outage")
 	}
-	d.Note(ms, 500*ms, 12_500*ms, calm)
-	expect(old, 12_500*ms, 800*ms)
-	expect(50*ms, 12_500*ms, 50*ms)
+	d.Note(ms, 500*ms, 12_500*ms)
+	expect(0, 800*ms)
+	expect(11_500*ms, 500*ms)
+	expect(12_450*ms, 50*ms)
+	expect(12_500*ms, 0)
 	if !d.Outage(12_500*ms) || d.Outage(12_600*ms) {
 		t.Error("the outage is missed, or outlasts its wait")
 	}
-	expect(old, 14_000*ms, 0)
-	d.Note(ms, 200*ms, 14_200*ms, calm)
-	expect(old, 14_200*ms, 200*ms)
-	d.Note(14_250*ms, 300*ms, 14_300*ms, calm)
-	expect(old, 14_300*ms, 250*ms)
+	d.Note(ms, 200*ms, 14_200*ms)
+	d.Note(14_250*ms, 300*ms, 14_300*ms)
+	expect(13_000*ms, 250*ms)
+	for i := range time.Duration(100) {
+		d.Note(ms, 200*ms, (20+i)*time.Second)
+	}
+	expect(0, 1050*ms+100*200*ms)
+	if len(d.gaps) > mostGaps {
+		t.Errorf("it keeps %d gaps", len(d.gaps))
+	}
 }
 
 // A writer is a connection that sends numbered writes.

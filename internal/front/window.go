@@ -18,7 +18,7 @@ const (
 // A Window lets a proxy's connection begin writes only as fast as they are answered. The rest stay unread, where no
 // timeout runs. So a write waits at the proxy for about one span, however much its client sends. The zero value is ready for use.
 type Window struct {
-	Scripts bool // it is for those, whose cost says nothing of their time
+	Scripts bool // it is for those and for copies, whose cost says nothing of their time
 
 	credit      flow.Credit
 	outstanding int

@@ -139,7 +139,7 @@ func (b *Batch) Finished(report Report, body []byte) {
 	if b.askingOn {
 		report = ofTheWrite(report)
 	}
-	b.askingOn = b.isOnlySlow(report)
+	b.askingOn = b.mayYetLearn(report)
 	if b.askingOn {
 		b.askOn(report.ID)
 		return
@@ -148,6 +148,7 @@ func (b *Batch) Finished(report Report, body []byte) {
 		b.up.Dates.Forget(b.group)
 	}
 	b.line.served = report.Status == outcome.Committed || report.Reason == outcome.Cancelled || report.Trouble == outcome.Overloaded
+	b.line.committed = report.Status == outcome.Committed
 	if report.Cancelled && report.Status == outcome.NotApplied {
 		b.line.cutoff = b.up.Now()
 	}
@@ -226,7 +227,7 @@ func (e unsent) Error() string {
 
 func (b *Batch) finish(r *request.Request) {
 	if r.LacksResponse() { // the pipeline may not look at r until a slow client has taken the replies before it
-		r.Waited = b.up.Now() - r.Came
+		r.Waited = b.up.Now() - timedFrom(r)
 	}
 	b.up.Counts.add(r)
 	r.Owner.Finished(r)

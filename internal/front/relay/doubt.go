@@ -7,13 +7,22 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/request"
 )
 
-// Only a proxy that is cut off may say unknown. If its time runs out while a group that serves has the write, as
-// on a slow disk, it goes on asking for the verdict. See journal/bugs/K38-the-proxy-said-unknown-without-a-cut.md.
+// Only a proxy that is cut off may say unknown. If its time runs out while a group in reach has the write, as
+// on a slow disk or in the grace period, it goes on asking for the verdict. See journal/bugs/K38-the-proxy-said-unknown-without-a-cut.md.
 
-// isOnlySlow reports whether the batch's write has timed out in doubt, though its group serves.
-func (b *Batch) isOnlySlow(report Report) bool {
+// doubtTimeouts is how long it asks a group that serves nothing. At the defaults that is twice the grace period. A group that takes longer may be waiting for an operator.
+const doubtTimeouts = 4
+
+// mayYetLearn reports whether the batch's write has timed out in doubt, though its group is in reach.
+func (b *Batch) mayYetLearn(report Report) bool {
 	inDoubt := report.Status == outcome.Unknown && !report.Unexecuted && report.Rejected == nil
-	return inDoubt && isWrite(b.request) && b.line.purge == nil && report.Trouble == outcome.Overloaded && b.up.Unserved(b.group) < lease.Bound/2
+	switch {
+	case !inDoubt || !isWrite(b.request) || b.line.purge != nil || report.Trouble == outcome.CutOff:
+		return false
+	case report.Trouble == outcome.Overloaded && b.up.Unserved(b.group) < lease.Bound/2:
+		return true
+	}
+	return len(b.reqs) > 0 && b.up.Now()-timedFrom(b.reqs[0]) < doubtTimeouts*b.up.Timeout
 }
 
 // askOn cancels the write that has been sent under id. That loses to it, if the leader has begun it.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/command"
+	"github.com/tallyhoe/verdict/internal/model/lease"
 	"github.com/tallyhoe/verdict/internal/model/request"
 )
 
@@ -24,6 +25,8 @@ type line struct {
 	batch Batch
 
 	most int // requests in the next batch
+
+	committed bool // the last batch has, and its round is yet to be excused
 
 	cutoff time.Duration // when a batch was last cancelled for lack of time; what had come by then has no more
 	served bool          // the last batch met a leader, if only one that was too busy
@@ -68,9 +71,13 @@ func (l *line) sendNext(now time.Duration) {
 	b.reqs = append(b.reqs[:0], l.queue[:together(l.queue, l.most)]...)
 	l.table.mu.Unlock()
 
-	b.deadline = b.up.deadline(b.reqs[0].Came, now)
-	if l.purge != nil { // it leaves no write in doubt, so it needs no grace
-		b.deadline = b.reqs[0].Came + b.up.Longest()
+	switch from := timedFrom(b.reqs[0]); {
+	case l.purge != nil: // it leaves no write in doubt, so it needs no grace
+		b.deadline = from + b.up.Longest()
+	case slices.ContainsFunc(b.reqs, isWrite):
+		b.deadline = b.up.deadline(from, now)
+	default:
+		b.deadline = b.up.readDeadline(from, now)
 	}
 	if isFetch(b.reqs[0]) {
 		b.deadline = b.up.fetchDeadline(b.reqs[0].Came, now)
@@ -100,6 +107,7 @@ func (l *line) done(n int) {
 		return
 	}
 	now := l.batch.up.Now()
+	l.excuseRound(now)
 	switch {
 	case n >= len(l.batch.reqs):
 		l.most = min(2*l.most, MaxParts)
@@ -109,6 +117,21 @@ func (l *line) done(n int) {
 		l.most = 1
 	}
 	l.sendNext(now)
+}
+
+// timedFrom returns when r's timeout began, as if the rounds that were served before it had taken no time.
+func timedFrom(r *request.Request) time.Duration { return r.Came + r.Queued }
+
+// excuseRound takes the last round off the time that the queue has waited, if it was served: a queue is
+// no evidence of a fault. What it took beyond half a lease may have been one. The table's lock is held.
+func (l *line) excuseRound(now time.Duration) {
+	if !l.committed {
+		return
+	}
+	l.committed = false
+	for _, r := range l.queue {
+		r.Queued += min(now-max(l.batch.sent, r.Came), lease.Bound/2)
+	}
 }
 
 // skipFromWrite hands the first write in the queue, and all behind it, back to the pipeline, which will

@@ -59,7 +59,7 @@ func (l *line) caughtAndDue(now time.Duration) (n int) {
 	if !overdue && (b.sent == 0 || now-elected < timeout*3/4 || 2*round < left) {
 		return 0
 	}
-	n = l.purgeable(elected)
+	n = l.purgeable(func(r *request.Request) bool { return r.Came < elected })
 	if n == 0 || !overdue && together(l.queue[:n], l.most) == n && round < left { // their own round takes no longer
 		return 0
 	}
@@ -69,16 +69,17 @@ func (l *line) caughtAndDue(now time.Duration) (n int) {
 // outOfTime returns how many writes at the front must be cancelled now, because the first would be refused while its group serves.
 // They include those whose time ends soon after. Otherwise a steady overload would leave the line no round for anything else.
 func (l *line) outOfTime(now time.Duration) int {
-	up, came := l.batch.up, l.queue[0].Came
-	if !l.served || came >= l.cutoff && up.deadline(came, now) > now {
+	up, first := l.batch.up, l.queue[0]
+	if !l.served || first.Came >= l.cutoff && up.deadline(timedFrom(first), now) > now {
 		return 0
 	}
-	return l.purgeable(max(l.cutoff, now+2*up.grace(now)-up.Longest()))
+	soon := now + 2*up.grace(now) - up.Longest()
+	return l.purgeable(func(r *request.Request) bool { return r.Came < l.cutoff || timedFrom(r) < soon })
 }
 
-// purgeable returns how many writes at the front came before that time, and can be cancelled.
-func (l *line) purgeable(before time.Duration) (n int) {
-	for n < len(l.queue) && l.queue[n].Came < before && canBePurged(l.queue[n]) {
+// purgeable returns how many writes at the front are due, and can be cancelled.
+func (l *line) purgeable(due func(*request.Request) bool) (n int) {
+	for n < len(l.queue) && due(l.queue[n]) && canBePurged(l.queue[n]) {
 		n++
 	}
 	return n

@@ -73,10 +73,19 @@ type Report struct {
 
 // deadline returns when a batch must end, if it begins now and its first command came at that time.
 //
-// A command has one timeout, whatever it waits for in its line. What begins at all gets a grace, lest a healthy group's write end as
+// A command has one timeout, for all that it waits for in its line but rounds that are served. What begins at all gets a grace, lest a healthy group's write end as
 // unknown. That may end a little late, so that a command is served behind one that has timed out.
 func (up *Relay) deadline(came, now time.Duration) time.Duration {
-	due, grace := came+up.Timeout, up.grace(now)
+	return up.deadlineWith(up.grace(now), came, now)
+}
+
+// readDeadline is that for reads alone. They leave nothing in doubt, so a slow round is no reason to refuse them early.
+func (up *Relay) readDeadline(came, now time.Duration) time.Duration {
+	return up.deadlineWith(up.Timeout/16, came, now)
+}
+
+func (up *Relay) deadlineWith(grace, came, now time.Duration) time.Duration {
+	due := came + up.Timeout
 	if now+grace >= came+up.Longest() {
 		return now
 	}
@@ -103,7 +112,7 @@ func (up *Relay) Submit(reqs []*request.Request) {
 			parts = reqs[i : i+1]
 		}
 		for _, r := range parts {
-			r.Came = now - r.Waited
+			r.Came, r.Queued = now-r.Waited, 0
 			switch {
 			case r.Kind == request.Withdraw: // leases end a lost client's plain writes, and the timeout all else
 				r.Owner.Finished(r)

@@ -8,6 +8,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/front"
 	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/model/request"
 	"github.com/tallyhoe/verdict/internal/model/syntax"
@@ -107,5 +108,71 @@ func TestAReadThatTheNodesRejectGetsTheirError(t *testing.T) {
 		if err := front.ReadFailure(r); err != errLevel {
 			t.Errorf("got %q", err)
 		}
+	}
+}
+
+// A steadyGroup is an Upstream that performs one write in each round, unless the batch's time ends first.
+type steadyGroup struct {
+	olderGroup
+	round time.Duration
+	next  *Batch
+}
+
+func (u *steadyGroup) Level() cluster.Level                   { return cluster.NewestLevel }
+func (u *steadyGroup) Send(_ time.Duration, b *Batch, _ bool) { u.next = b }
+
+// serve sends the requests, and returns when they are finished.
+func (u *steadyGroup) serve(up *Relay, reqs []*request.Request) {
+	for up.Submit(slices.Clone(reqs)); u.next != nil; {
+		b, report := u.next, Report{Outcome: outcome.Outcome{Status: outcome.Committed}}
+		if u.next = nil; u.now+u.round > b.deadline {
+			report = Report{Outcome: outcome.Outcome{Status: outcome.Unknown}, Trouble: u.trouble, Attempts: 1}
+		}
+		u.now = min(u.now+u.round, max(b.deadline, u.now))
+		b.Finished(report, nil)
+	}
+}
+
+type knownDates struct{ Dates }
+
+func (knownDates) At(cluster.GroupID, time.Duration) int64 { return 1 << 40 }
+
+// lone returns writes that each need a round.
+func lone(n int) (reqs []*request.Request) {
+	for i := range n {
+		w := command.NewTxn(nil, command.ReplySum).With(command.Step{Op: command.Add, Key: []byte("n"), N: 1})
+		reqs = append(reqs, &request.Request{Kind: request.Write, ID: outcome.NewID(1, 0, uint64(i)<<2), Since: 1, Write: w, Owner: nobody{}})
+	}
+	return reqs
+}
+
+func TestRoundsThatAreServedUseUpNoTimeout(t *testing.T) {
+	u, reqs := &steadyGroup{round: 50 * time.Millisecond}, lone(100)
+	u.now, u.trouble = time.Minute, outcome.CutOff
+	u.serve(&Relay{Upstream: u, Dates: knownDates{}, Timeout: time.Second, Counts: new(Counts)}, reqs)
+	if last := reqs[len(reqs)-1]; last.Outcome.Status != outcome.Committed {
+		t.Errorf("the last write got %v", last.Outcome)
+	}
+}
+
+func TestAWriteInDoubtOutlastsItsTimeoutUnlessTheProxyIsCutOff(t *testing.T) {
+	for trouble, timeouts := range map[outcome.Reason]time.Duration{outcome.CutOff: 1, outcome.NoLeader: doubtTimeouts} {
+		u, reqs := &steadyGroup{round: time.Hour}, lone(1)
+		u.trouble = trouble
+		u.serve(&Relay{Upstream: u, Dates: knownDates{}, Timeout: time.Second, Counts: new(Counts)}, reqs)
+		if o := reqs[0].Outcome; o.Status != outcome.Unknown || u.now != timeouts*time.Second {
+			t.Errorf("with %v, it got %v after %v", trouble, o, u.now)
+		}
+	}
+}
+
+func TestASlowRoundRefusesNoReadBeforeItsTimeout(t *testing.T) {
+	u := &steadyGroup{round: time.Millisecond}
+	u.now = time.Minute
+	up := &Relay{Upstream: u, Timeout: time.Second, Counts: new(Counts)}
+	up.rounds.note(u.now-300*time.Millisecond, u.now)
+	read := &request.Request{Kind: request.Read, Query: command.NewQuery(nil, command.Values).With([]byte("n")), Waited: 900 * time.Millisecond, Owner: nobody{}}
+	if u.serve(up, []*request.Request{read}); read.Refused {
+		t.Error("it was refused")
 	}
 }

@@ -100,7 +100,7 @@ func (b *Batch) recall(sequence outcome.ID, parts []*request.Request) {
 			continue
 		}
 		left.Add(1)
-		question := &Batch{up: b.up, line: new(line), group: b.group, deadline: b.up.deadline(parts[0].Came, now)}
+		question := &Batch{up: b.up, line: new(line), group: b.group, deadline: b.up.deadline(timedFrom(parts[0]), now)}
 		var end step = func(_ *Batch, report Report, _ []byte) {
 			report.Rejected, report.Unexecuted = nil, false // they are not about the write
 			reports[i] = report

@@ -48,7 +48,7 @@ type Request struct {
 	Proxied   bool // Write: its sender takes a refusal as true of this attempt alone
 
 	Waited time.Duration // of its timeout; only a proxy heeds it, and updates it if the response is yet to be fetched
-	Queued time.Duration // Write, Fate: for how long the node had held its command, behind others of its source
+	Queued time.Duration // Write, Fate: for how long the node had held its command, behind others of its source. A proxy notes here how long those took to be served
 	Came   time.Duration // Write, Fate: the node notes here when it got the request, by its running time
 
 	Outcome    outcome.Outcome // Write, Fate
