@@ -32,3 +32,6 @@ The first version refused only at a node that was in touch with a majority. That
 
 **The slow leader is mended too.** The reason not to wait was a library's resend, and that is now [refused](../214-a-queue-is-no-evidence.md) or [safe](../215-once.md). So if a write's time ends while its group serves reads, the proxy sends its cancellation again until the log answers.
 The cost is that such a write outlasts `--timeout`, as it would at a node. TestAProxyDoesNotSayUnknownForALeaderThatIsOnlySlow was expected to fail. It now passes, also for a plain write and `ONCE`, and checks each answer against the counter.
+
+**So is the write that was on its way.** The proxy [asks on for four timeouts](../276-what-uses-up-a-timeout.md#unknown-in-the-grace-period), unless it is cut off.
+A Go client whose `Timeout` is set below the grace period still says `Unknown` when that ends, since it must return and has nothing truer to say.
