@@ -6,7 +6,7 @@ All processes shared two cores, so the load was light and no speed was judged. D
 ## Found
 
 Two more ways to a false `EXECABORT`, though the first copy had committed: the copy meets a node that is stopping or starting, or a pooled connection whose `WATCH` has failed.
-They are bug resend-3. Both came from reading, and were then staged on real processes. **The random runs below met neither.**
+They are [bug resend-3](bugs/resend-3-two-more-false-execaborts.md). Both came from reading, and were then staged on real processes. **The random runs below met neither.**
 They and [resend-1](bugs/resend-1-a-false-execabort.md) have one shape: `EXEC` does not know the slot, so it cannot cancel the ID, and still says that no copy has run.
 
 ## The promises, and the record

@@ -235,6 +235,6 @@ Models wrote and checked all of it. An entry describes the code of its time, and
 - [275. The order of a resent pipeline](275-the-order-of-a-resent-pipeline.md)
 - [280. A hold that reads first](280-a-hold-that-reads-first.md)
 - [281. Rows of seats](281-rows-of-seats.md)
-- [291. Testing where the new features meet](291-testing-where-features-meet.md)
 - [284. The server runs the cart](284-the-server-runs-the-cart.md)
 - [276. What uses up a proxy's timeout](276-what-uses-up-a-timeout.md)
+- [291. Testing where the new features meet](291-testing-where-features-meet.md)
