@@ -38,7 +38,7 @@ func (n *Node) Throttle(share float64) (release func()) {
 	}
 }
 
-// SlowDisk makes each fsync and fdatasync of the node take d longer, until
+// SlowDisk makes each sync of the node take d longer, until
 // release is called. It needs Config.SlowDisks.
 func (n *Node) SlowDisk(d time.Duration) (release func()) {
 	n.syncDelay.Add(int64(d))

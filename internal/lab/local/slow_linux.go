@@ -22,12 +22,13 @@ type (
 	}
 )
 
-// delaySyncs makes each fsync and fdatasync wait for delay before it begins, on
+// delaySyncs makes each fsync, fdatasync and io_submit wait for delay before it begins, on
 // the calling thread and in the processes that it starts. It uses a seccomp
 // filter, which needs no privileges and slows no other user of the disk.
 func delaySyncs(delay func() time.Duration) error {
 	filter := []unix.SockFilter{
 		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS}, // the call's number
+		{Code: unix.BPF_JMP | unix.BPF_JEQ, K: unix.SYS_IO_SUBMIT, Jt: 3},
 		{Code: unix.BPF_JMP | unix.BPF_JEQ, K: unix.SYS_FDATASYNC, Jt: 2},
 		{Code: unix.BPF_JMP | unix.BPF_JEQ, K: unix.SYS_FSYNC, Jt: 1},
 		{Code: unix.BPF_RET, K: unix.SECCOMP_RET_ALLOW},

@@ -173,6 +173,7 @@ func (s *Store) claim() error {
 	} else if err != nil {
 		return err
 	}
+	vfs.AwaitWrites(fs, s.logDir())
 	s.reserve = vfs.NewReserve(vfs.Gentle(fs), filepath.Join(s.logDir(), reserveFile))
 	s.fs, s.held = s.reserve, append(s.held, lock)
 	return nil

@@ -33,12 +33,11 @@ const (
 	endFile  = "end"
 	noteSize = 48
 
-	// A batch is small up to alwaysCopied bytes (journal 106). On a disk with slow syncs it is small
-	// up to largestCopy, if a copy at copyRate bytes a second would be quicker than a second sync (journal 121).
+	// A batch is small up to alwaysCopied bytes (journal 106). It is also small
+	// up to largestCopy, if a copy at copyRate bytes a second would be quicker than a second sync (journals 121 and 271).
 	alwaysCopied = 4*vfs.Block - noteSize
 	largestCopy  = 1<<20 - noteSize
-	copyRate     = 20 << 20
-	slowSync     = 5 * time.Millisecond
+	copyRate     = 48 << 20
 )
 
 // An endNote says that a log has been durable up to a position. The zero value says nothing.
@@ -134,6 +133,7 @@ func (r *Recovery) putBackCopy() error {
 // A noteWriter writes the notes. If it fails it says so, and the log goes on.
 type noteWriter struct {
 	file     vfs.File // nil until the log has started
+	pair     vfs.PairWriter
 	buf      []byte
 	from, to int64         // where the last note is
 	took     time.Duration // to write it
@@ -153,7 +153,7 @@ func (n *noteWriter) start(f folder, e endNote) {
 		n.report(f.fs.SyncDir(f.dir))
 	}
 	n.file = file
-	n.write(e, nil)
+	n.write(e)
 	if !n.failing {
 		n.report(file.Truncate(n.to))
 	}
@@ -161,14 +161,29 @@ func (n *noteWriter) start(f folder, e endNote) {
 
 // copies reports whether a batch of so many bytes is small.
 func (n *noteWriter) copies(size int) bool {
-	return size <= alwaysCopied || n.took >= slowSync && size <= min(int(n.took.Seconds()*copyRate), largestCopy)
+	return size <= alwaysCopied || size <= min(int(n.took.Seconds()*copyRate), largestCopy)
 }
 
-// write makes e durable, with a copy of batch.
-func (n *noteWriter) write(e endNote, batch []byte) {
-	if n.file == nil {
-		return
+// write makes e durable.
+func (n *noteWriter) write(e endNote) {
+	if n.file != nil {
+		note, began := n.encode(e, nil), time.Now()
+		n.wrote(note, began, note.Store())
 	}
+}
+
+// writeBeside stores a batch, and at the same time e with a copy of its contents. It returns the batch's error.
+func (n *noteWriter) writeBeside(batch vfs.Write, e endNote, contents []byte) error {
+	if n.file == nil {
+		return batch.Store()
+	}
+	note, began := n.encode(e, contents), time.Now()
+	err, noteErr := n.pair.Store(batch, note)
+	n.wrote(note, began, noteErr)
+	return err
+}
+
+func (n *noteWriter) encode(e endNote, batch []byte) vfs.Write {
 	size := vfs.RoundUp(noteSize + len(batch))
 	if size > len(n.buf) {
 		n.buf = vfs.Buffer(2 * size)
@@ -182,15 +197,14 @@ func (n *noteWriter) write(e endNote, batch []byte) {
 	if int64(size) <= n.from {
 		at = 0
 	}
-	began := time.Now()
-	_, err := n.file.WriteAt(vfs.Pad(b), at)
-	if err == nil {
-		err = n.file.Sync()
-	}
+	return vfs.Write{File: n.file, Data: vfs.Pad(b), At: at}
+}
+
+func (n *noteWriter) wrote(note vfs.Write, began time.Time, err error) {
 	n.report(err)
 	n.took = 0 // a large copy may be what failed
 	if err == nil {
-		n.from, n.to, n.took = at, at+int64(size), time.Since(began)
+		n.from, n.to, n.took = note.At, note.At+int64(len(note.Data)), time.Since(began)
 	}
 }
 
@@ -202,6 +216,7 @@ func (n *noteWriter) report(err error) {
 }
 
 func (n *noteWriter) close() {
+	n.pair.Close()
 	if n.file != nil {
 		n.file.Close()
 	}

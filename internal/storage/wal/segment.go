@@ -22,13 +22,9 @@ type openSegment struct {
 	file     vfs.File
 }
 
-// store makes a batch durable at the segment's end. A sync that fails may drop the bytes and leave
-// the next sync nothing to do. So only all of store may be repeated, which writes them again.
-func (s *openSegment) store(batch []byte) error {
-	if _, err := s.file.WriteAt(batch, s.size); err != nil {
-		return err
-	}
-	return s.file.Sync()
+// next returns the write of a batch at the segment's end.
+func (s *openSegment) next(batch []byte) vfs.Write {
+	return vfs.Write{File: s.file, Data: batch, At: s.size}
 }
 
 const (

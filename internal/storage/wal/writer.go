@@ -2,7 +2,6 @@ package wal
 
 import (
 	"errors"
-	"sync"
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
@@ -61,7 +60,7 @@ func (w *writer) serve() error {
 			return err
 		}
 	}
-	w.noteWriter.write(w.end, nil)
+	w.noteWriter.write(w.end)
 	// An empty batch proves that the one before it was whole, so that damage
 	// to it will not be taken for a torn tail. The first is so close that one
 	// short run of damage can reach both, so there are two.
@@ -236,7 +235,7 @@ func (w *writer) commit(tickets, releases int) error {
 	}
 	w.end = endNote{salt: w.salt, oldest: w.oldest, position: position{w.current.number, w.current.size}, before: recordsSum(w.batch)}
 	if !small || w.noteWriter.failing && len(w.batch) > alwaysCopied { // a full disk may still have room for a note
-		w.noteWriter.write(w.end, nil)
+		w.noteWriter.write(w.end)
 	}
 	if w.log.opts.Ended != nil {
 		w.log.opts.Ended(w.end.position.marked(w.salt, w.end.before))
@@ -257,20 +256,20 @@ func (w *writer) commit(tickets, releases int) error {
 func (w *writer) flush(last, small bool) (size int, err error) {
 	c := &w.current
 	header{salt: w.salt, segment: c.number, offset: c.size, oldest: w.oldest, capacity: c.capacity, last: last}.seal(w.batch)
+	batch := c.next(vfs.Pad(w.batch))
 	if headerSize < len(w.batch) && small { // nothing is lost with an empty batch
-		var copying sync.WaitGroup
-		copying.Go(func() { w.noteWriter.write(w.end, w.batch) })
-		defer copying.Wait()
+		err = w.noteWriter.writeBeside(batch, w.end, w.batch)
+	} else {
+		err = batch.Store()
 	}
-	padded := vfs.Pad(w.batch)
-	for err = c.store(padded); w.log.opts.again(err); {
-		err = c.store(padded)
+	for w.log.opts.again(err) {
+		err = batch.Store()
 	}
 	if err != nil {
 		return 0, err
 	}
-	c.size += int64(len(padded))
-	return len(padded), nil
+	c.size += int64(len(batch.Data))
+	return len(batch.Data), nil
 }
 
 func (w *writer) rotate(next openSegment) error {
