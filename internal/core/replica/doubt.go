@@ -16,9 +16,13 @@ func (r *Replica) witness(barrier message.EntryID) {
 // trust ends the doubt about this replica, if nonce names its present start. An
 // admission that comes too soon is repeated.
 func (r *Replica) trust(nonce uint64) {
+	doubted := !r.self.Trusted()
 	store := r.self.Admit(nonce, r.log.last())
 	if r.self.Trusted() {
 		r.interrupted = nil
+	}
+	if doubted && r.self.Trusted() && r.leader.id != 0 && r.lead == nil && !r.sm.Members.IsVoter(r.id) {
+		r.sendRaft(r.heartbeatReply()) // until the leader hears of it, it refuses to promote this learner
 	}
 	if store && r.state.Blank {
 		// The disk must say so first, or a restart would make a blank of a voter that others count on.

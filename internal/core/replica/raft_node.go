@@ -21,11 +21,15 @@ type raftNode struct {
 	id         cluster.ReplicaID
 	node       *raft.RawNode // change it through use()
 	mayBeReady bool          // node may have output
+
+	log   *log // only its untold is changed
+	acked bool // node's next acknowledgement is of appends that have had their own
 }
 
 // use returns the library's node, and notes that it may have something to say
 // afterwards. Asking it costs too much to do for every group on every turn.
 func (n *raftNode) use() *raft.RawNode {
+	n.tell()
 	n.mayBeReady = true
 	return n.node
 }
@@ -77,7 +81,7 @@ func newRaftNode(v view) raftNode {
 	if err != nil {
 		panic(err)
 	}
-	return raftNode{id: v.id, node: node, mayBeReady: true}
+	return raftNode{id: v.id, node: node, mayBeReady: true, log: v.log}
 }
 
 // storage completes a log to a raft.Storage.
