@@ -88,7 +88,7 @@ type Node struct {
 	shards     []*shard
 	inbox      *inbox
 	outbox     outbox
-	responders responders
+	checks     checks
 	clock      clock
 	sender     sender
 	neighbours *neighbours // the sender drives these five
@@ -142,7 +142,7 @@ func Start(cfg Config, m *cluster.Map, st *store.Store, saved []store.Replica, t
 	n.clock.started = time.Now()
 	n.pacer.stretcher.budget = entryBudget(len(m.Groups))
 	n.inbox = newInbox(len(groups), func(i int) { n.shards[i].task.Wake() })
-	n.responders = newResponders(m.GroupIDs())
+	n.checks = newChecks(cfg.Self, n.wakeForCheck)
 	n.outbox = outbox{peers: tr, lanes: map[destination]*outLane{}}
 	n.sender = sender{node: n, settings: settings, task: n.loops.NewTask(reactor.Send, n.sender.run)}
 	n.neighbours = newNeighbours(n)
@@ -171,7 +171,7 @@ func Start(cfg Config, m *cluster.Map, st *store.Store, saved []store.Replica, t
 	st.Notify(n.wakeForDisk)
 	n.sender.run() // so that the first turns know of the node's room and its disk
 	n.wakeShards()
-	tr.Join(m.Cluster, cfg.Self, cfg.Incarnation, receiver{n.inbox, n.responders, tr, n.sender.task, n.clock.started})
+	tr.Join(m.Cluster, cfg.Self, cfg.Incarnation, receiver{n.inbox, n.checks, tr, n.sender.task, n.clock.started})
 	return n
 }
 
@@ -191,6 +191,14 @@ func (n *Node) wakeShards() {
 func (n *Node) wakeForDisk() {
 	for _, s := range n.shards {
 		if s.awaitsDisk.Load() {
+			s.task.Wake()
+		}
+	}
+}
+
+func (n *Node) wakeForCheck() {
+	for _, s := range n.shards {
+		if s.awaitsCheck.Load() {
 			s.task.Wake()
 		}
 	}

@@ -13,11 +13,11 @@ import (
 
 // A receiver is the node as its transport sees it.
 type receiver struct {
-	inbox      *inbox
-	responders responders
-	peers      *transport.Transport
-	sender     *reactor.Task // it drives the monitor
-	started    time.Time     // the node's clock
+	inbox   *inbox
+	checks  checks
+	peers   *transport.Transport
+	sender  *reactor.Task // it drives the monitor
+	started time.Time     // the node's clock
 }
 
 // messageLists holds the lists into which frames are decoded.
@@ -32,8 +32,8 @@ func (r receiver) Deliver(from cluster.NodeID, lane transport.Lane, frame []byte
 	if lane == transport.Control {
 		answerPings(r.peers, messages, time.Since(r.started))
 	}
-	rest := r.responders.answer(r.peers, from, messages)
-	if len(rest) < len(messages) && !slices.ContainsFunc(rest, forShard) {
+	rest := r.checks.take(r.peers, from, messages)
+	if lane == transport.Data && len(rest) < len(messages) && !slices.ContainsFunc(rest, forShard) {
 		r.inbox.noteData(from)
 	}
 	r.inbox.deliver(from, message.Lane(lane), rest, len(frame))

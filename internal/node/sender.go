@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"sync"
 
+	"github.com/tallyhoe/verdict/internal/core/message"
 	"github.com/tallyhoe/verdict/internal/core/world"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/sys/reactor"
 )
 
@@ -17,6 +19,7 @@ type sender struct {
 	mu       sync.Mutex // held while it runs
 	settings world.Settings
 	news     news
+	checks   frames
 	stopped  bool
 }
 
@@ -34,6 +37,8 @@ func (s *sender) run() {
 		n.store.Kick()
 	}
 
+	n.checks.own.Send(s.sendCheck)
+	n.outbox.post(&s.checks, worthSending)
 	n.neighbours.beginTurn(now.Elapsed, &s.settings, &s.news)
 	wait := n.neighbours.endTurn(n.outbox.waiting())
 	n.outbox.flush()
@@ -44,6 +49,11 @@ func (s *sender) run() {
 	if n.pacer.update(now.Elapsed) {
 		n.loops.SetPace(n.pacer.pace)
 	}
+}
+
+func (s *sender) sendCheck(to cluster.NodeID, body message.Body) {
+	m := message.Message{From: s.node.cfg.Self, Route: message.Direct(to), Body: body}
+	s.checks.to(destination{to, m.Lane()}).Add(&m)
 }
 
 // between runs f between two runs.

@@ -52,9 +52,10 @@ type shard struct {
 	rejoining  []cluster.GroupID
 
 	// For other goroutines:
-	awaitsDisk atomic.Bool
-	rejoined   atomic.Bool // it has caught up with every group since the start
-	holdings   atomic.Pointer[holdings]
+	awaitsDisk  atomic.Bool
+	awaitsCheck atomic.Bool
+	rejoined    atomic.Bool // it has caught up with every group since the start
+	holdings    atomic.Pointer[holdings]
 }
 
 // holdings are what [host.Host.Use] has last returned.
@@ -90,7 +91,7 @@ func newShard(n *Node, index int, settings world.Settings, groups []cluster.Grou
 		Settings: settings, Now: world.Now{Boot: uptime.Boot()}, Canvass: n.cfg.Canvass,
 		Health: new(health.Monitor), Disk: &s.disk, Memory: n.cfg.Memory, Log: n.cfg.Logger, Fetches: &n.fetches, LargeWrites: &n.large, RestEnds: &n.restEnds, Feeds: &n.feeds, Heavy: n.heavy,
 		Go: func(work func()) world.Task { return n.startTask(s.task, work) }, Buffer: heap.Buffer,
-		Lanes: s.backlog, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		NodeChecks: n.checks.own, Lanes: s.backlog, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}
 	s.health.monitor = s.world.Health
 	s.look()
@@ -113,7 +114,7 @@ func (s *shard) Changed(g cluster.GroupID, view cluster.Group) {
 
 // SetResponder implements [host.Outside].
 func (s *shard) SetResponder(g cluster.GroupID, r readindex.Responder) {
-	s.node.responders[g].Store(&r)
+	s.node.checks.responders.Set(g, r)
 }
 
 // backlog is [world.Lanes]. It does not know what other shards are about to send.
@@ -130,6 +131,8 @@ func (s *shard) turn() {
 	n := s.node
 	s.closed = n.inbox.take(s.index, &s.mail)
 	began, durable := s.look(), n.store.Durable() // nothing that was taken may have come after the turn's time
+
+	answers := n.checks.own.Heard()
 
 	s.deliver()
 	more := s.host.Flush()
@@ -151,7 +154,9 @@ func (s *shard) turn() {
 		n.open.Done()
 		return
 	}
-	s.planNextTurn(more, durable)
+	awaitsCheck := s.host.AwaitsNodes()
+	s.awaitsCheck.Store(awaitsCheck)
+	s.planNextTurn(more || awaitsCheck && n.checks.own.Heard() != answers, durable)
 }
 
 // look brings the world up to date, and returns the time.

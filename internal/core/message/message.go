@@ -113,6 +113,8 @@ const (
 	kindFeedReply
 	kindDiffers
 	kindMayPause
+	kindNodeCheck
+	kindNodeCheckResp
 	kinds
 )
 
@@ -137,6 +139,8 @@ var table = [kinds]struct {
 	kindAdmit:           {Control, func() Body { return new(Admit) }},
 	kindLeaderCheck:     {Data, func() Body { return new(LeaderCheck) }}, // to share a frame with the entries of its turn
 	kindLeaderCheckResp: {Control, func() Body { return new(LeaderCheckResp) }},
+	kindNodeCheck:       {Data, func() Body { return new(NodeCheck) }},
+	kindNodeCheckResp:   {Control, func() Body { return new(NodeCheckResp) }},
 	kindIndexRequest:    {Control, func() Body { return new(IndexRequest) }},
 	kindIndexReply:      {Control, func() Body { return new(IndexReply) }},
 	kindChunk:           {Bulk, func() Body { return new(Chunk) }},

@@ -90,7 +90,7 @@ func isQuestion(body message.Body) bool {
 	switch body := body.(type) {
 	case *message.Raft:
 		return body.Msg.GetType() == raftpb.MsgPreVote
-	case *message.Recount, *message.LeaderCheck, *message.Probe:
+	case *message.Recount, *message.LeaderCheck, *message.NodeCheck, *message.Probe:
 		return true
 	}
 	return false

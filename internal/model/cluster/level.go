@@ -29,6 +29,7 @@ const (
 	WarningLevel    Level = 11 // a node warns its neighbours that it may pause
 	CartLevel       Level = 11 // the calls of carts, and the keys that those add to a list
 	ArchiveLevel    Level = 11 // nodes give an archive their entries and its cuts
+	NodeCheckLevel  Level = 11 // one check confirms the reads of all the groups that a node leads
 )
 
 // Old reports whether an entry of level l follows the old rules. No node writes such an entry, and
