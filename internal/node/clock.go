@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/core/world"
 	"github.com/tallyhoe/verdict/internal/sys/cputime"
+	"github.com/tallyhoe/verdict/internal/sys/uptime"
 )
 
 // A clock keeps the running time that a node's shards share.
@@ -15,9 +16,10 @@ type clock struct {
 	mu               sync.Mutex
 	elapsed, running time.Duration
 	work             workClock
+	uptime           uptime.Cache
 }
 
-// read returns the time, and the first three fields of [world.Now]. It is called at least once a tick, so a much longer
+// read returns the time, and the clocks of [world.Now] that need no other node. It is called at least once a tick, so a much longer
 // gap is time in which the node was not running, unless the process worked meanwhile. Work counts for one election
 // timeout at most: a turn's messages bear the time of its start, and other nodes must have time to answer them.
 func (c *clock) read(settings *world.Settings) (time.Time, world.Now) {
@@ -28,7 +30,7 @@ func (c *clock) read(settings *world.Settings) (time.Time, world.Now) {
 	worked := min(c.work.lap(elapsed, tick), settings.ElectionTimeout)
 	c.running += min(elapsed-c.elapsed, max(2*tick, worked))
 	c.elapsed = elapsed
-	return t, world.Now{Running: c.running, Elapsed: elapsed, Wall: t.UnixMilli()}
+	return t, world.Now{Running: c.running, Elapsed: elapsed, Wall: t.UnixMilli(), Uptime: c.uptime.Millis(t)}
 }
 
 // A workClock tells how much processor time the process uses.

@@ -162,11 +162,10 @@ func (s *shard) turn() {
 // look brings the world up to date, and returns the time.
 func (s *shard) look() time.Time {
 	n, w := s.node, s.world
-	boot, up := w.Now.Boot, uptime.Millis()
 	t, now := n.clock.read(&w.Settings)
 	arrival.At(t) // notices a suspension
 	n.neighbours.copyTo(&s.health)
-	now.Boot, now.Uptime = boot, up
+	now.Boot = w.Now.Boot
 	now.Process = arrival.Elapsed() + w.Health.Missed() // the two must agree on what the clock has missed
 	now.Contact = n.cfg.Watch.Contact(now.Process)
 	w.Now = now

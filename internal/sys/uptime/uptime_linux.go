@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"time"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
@@ -34,9 +35,8 @@ func bootFrom(read func(path string) ([]byte, error)) uint64 {
 	return xxh3.Hash(append(id, offsets...))
 }
 
-// Millis returns the milliseconds since boot, with any for which the machine was suspended.
-func Millis() int64 {
+func sinceBoot() time.Duration {
 	var now unix.Timespec
 	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &now) // if it fails, Boot is zero
-	return now.Nano() / 1e6
+	return time.Duration(now.Nano())
 }

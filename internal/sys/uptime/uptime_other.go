@@ -2,8 +2,9 @@
 
 package uptime
 
+import "time"
+
 // Boot returns zero, since this system cannot tell.
 func Boot() uint64 { return 0 }
 
-// Millis returns zero, since this system cannot tell.
-func Millis() int64 { return 0 }
+func sinceBoot() time.Duration { return 0 }

@@ -1,0 +1,1 @@
+# 270. A follower's short path
