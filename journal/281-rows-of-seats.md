@@ -69,6 +69,8 @@ One command of 16,384 seats that are never cached takes under 2 ms. With 64 call
 The checker states `HOLDBEST` as a hold of each run of seats in turn, of which all lost until one won. So its checks of keys, expiry and the feed all apply.
 It cannot tell which seats an unanswered one took, so the loads give each an ID and settle it. `chaos --seats` passed 150 s of all faults, with 157,749 such operations and `taken` answers.
 
+The simulator's script `seats` passed 3,000 seeds. To spare CI, only one seed in eleven plays it, unless `-script seats` asks for it.
+
 Four bugs were planted by way of a trial. The simulator caught the three in the cache within seven seeds. None of the tests caught a run that crossed an aisle between two blocks, and now one does.
 
 The script left the guide for `e2e/testdata/best.lua`, where `TestBuyersSellOutTheBestSeatsByScript` runs it as before. `TestTheGuidesPrograms` no longer saves it.

@@ -13,6 +13,7 @@ import (
 func drawRowShape(dice *rand.Rand) shape {
 	sh := drawShape(dice)
 	sh.rows, sh.level, sh.buyerGap = true, cluster.CollectionLevel, 3*sh.buyerGap
+	sh.oneSeedIn = 11 // it adds nothing to the other scripts but three commands
 	return sh
 }
 
