@@ -134,19 +134,20 @@ func (p *Pipeline) pushGrant() {
 	if !in.clientKeeps || !p.tagged {
 		return
 	}
-	now := told{in.gate.grant(), (time.Duration(in.gate.queue.Load()) + in.link.wait).Round(queueStep)}
+	now := told{in.gate.grant(), in.gate.report()}
+	now.report.Queue = (now.report.Queue + in.link.wait).Round(queueStep)
 	if now != in.told {
 		in.told = now
 		each := now.grant.PerGroup(p.env.Groups, len(p.told.Nodes)).Allowance
-		push := appendPush(p.buffer(), "credit", int64(each), now.grant.Span.Milliseconds(), int64(now.grant.Allowance), now.queue.Milliseconds())
+		push := appendPush(p.buffer(), "credit", int64(each), now.grant.Span.Milliseconds(), int64(now.report.Allowance), now.report.Queue.Milliseconds())
 		p.Account.add(p.Out.extend(push))
 	}
 }
 
 // told is the content of that push.
 type told struct {
-	grant flow.Grant
-	queue time.Duration
+	grant  flow.Grant
+	report flow.Report
 }
 
 // queueStep is the unit of a reported queue, so that it seldom changes.

@@ -17,7 +17,8 @@ const senderPeriod = 250 * time.Millisecond
 type Gate struct {
 	outstanding, senders   atomic.Int64 // cost, and the connections that have any
 	allowance, span, total atomic.Int64
-	queue, clients         atomic.Int64 // the second is how many connections were lately served
+	clients                atomic.Int64 // the connections that were lately served
+	queue, windowAllowance atomic.Int64 // see [flow.Report]
 	paused, shed           atomic.Int64 // see [Flow]
 	writeTime              atomic.Int64
 
@@ -48,6 +49,10 @@ func (g *Gate) grant() flow.Grant {
 	return flow.Grant{Allowance: int(g.allowance.Load()), Span: time.Duration(g.span.Load())}
 }
 
+func (g *Gate) report() flow.Report {
+	return flow.Report{Allowance: int(g.windowAllowance.Load()), Queue: time.Duration(g.queue.Load())}
+}
+
 // observe takes in what one connection has been served. counted is that connection's note of its latest period.
 func (g *Gate) observe(now time.Duration, served flow.Sample, counted *int64, storms bool) {
 	g.mu.Lock()
@@ -72,7 +77,9 @@ func (g *Gate) publish() {
 	grant := g.governor.Grant()
 	g.allowance.Store(int64(grant.Allowance))
 	g.span.Store(int64(grant.Span))
-	g.queue.Store(int64(g.governor.Queue()))
+	report := g.governor.Report()
+	g.queue.Store(int64(report.Queue))
+	g.windowAllowance.Store(int64(report.Allowance))
 	g.total.Store(int64(g.governor.Total()))
 }
 

@@ -136,7 +136,7 @@ func (in *intake) finish(now, took time.Duration, r *request.Request, cost int) 
 func (in *intake) post(now time.Duration) {
 	g := in.gate
 	if !in.served.Empty() {
-		in.served.SenderRefuses = in.clientKeeps
+		in.served.SenderRefuses, in.served.Packets = in.clientKeeps, 1
 		g.observe(now, in.served, &in.period, now < in.stormEnds)
 		in.served = flow.Sample{}
 	}

@@ -30,6 +30,10 @@ type fleet struct {
 	writeCost int // if it is not the usual one
 	gateways  []*gateway
 
+	// The bottleneck serves in batches, each of all that has come during the last. Each connection in a batch costs so much more.
+	packetCost int
+	batch      Time // when the present one began
+
 	delay time.Duration // from serving a request until its answer leaves the node, as for a disk
 	lag   time.Duration // of every answer, on its way to the client
 	way   time.Duration // likewise
@@ -52,6 +56,7 @@ type visit struct {
 	ticket     Ticket
 	cost       int
 	write, ask bool
+	packet     bool // it is the first of one
 	sent, left Time
 	report     flow.Report
 }
@@ -61,6 +66,7 @@ type gateway struct {
 	callers  []*caller // by group
 	groups   []*caller // all, if callers is only those in use
 	outboxes map[cluster.NodeID]*Outbox
+	batches  map[cluster.NodeID]Time // the latest that each connection was in
 	deadline time.Duration
 	rate     int // requests a millisecond, if it is not its part of the offer
 	tally
@@ -68,6 +74,7 @@ type gateway struct {
 
 type tally struct {
 	served, failed int
+	failedLate     int // not at once
 	confirmsFailed int
 	slowest        time.Duration // until a request finished in any way
 	slowestWrite   time.Duration
@@ -98,7 +105,7 @@ func newFleet(nodes, groups int) *fleet {
 
 // join adds a client with the given timeout, or with the defaults if that is zero.
 func (f *fleet) join(timeout time.Duration) *gateway {
-	gw := &gateway{deadline: timeout, outboxes: map[cluster.NodeID]*Outbox{}}
+	gw := &gateway{deadline: timeout, outboxes: map[cluster.NodeID]*Outbox{}, batches: map[cluster.NodeID]Time{}}
 	cfg := Config{ElectionTimeout: f.timeout, MaxPending: 1 << 20, Wake: func(*Outbox) {}}
 	cfg.Outbox = func(node cluster.NodeID) *Outbox { return gw.outboxes[node] }
 	if timeout == 0 {
@@ -123,7 +130,9 @@ func (f *fleet) join(timeout time.Duration) *gateway {
 }
 
 func (f *fleet) report(node cluster.NodeID) flow.Report {
-	return flow.Report{Allowance: f.governors[node].Grant().Allowance, Queue: f.governors[node].Queue().Round(10 * ms)}
+	r := f.governors[node].Report()
+	r.Queue = r.Queue.Round(10 * ms)
+	return r
 }
 
 func (c *caller) Send(t Ticket, r *Request[bool], _ uint64) {
@@ -153,6 +162,9 @@ func (c *caller) Finish(r *Request[bool]) {
 		t.served++
 	} else {
 		t.failed++
+	}
+	if !served && now > r.Started {
+		t.failedLate++
 	}
 	if !served && r.Kind == Write && c.EndsHold(r) {
 		t.confirmsFailed++
@@ -227,7 +239,7 @@ func (f *fleet) runs(period time.Duration) bool { return period == 0 || f.now%pe
 
 func (t *tally) add(u tally) {
 	t.served, t.failed, t.caughtServed = t.served+u.served, t.failed+u.failed, t.caughtServed+u.caughtServed
-	t.lastSettled = max(t.lastSettled, u.lastSettled)
+	t.lastSettled, t.failedLate = max(t.lastSettled, u.lastSettled), t.failedLate+u.failedLate
 	t.slowest, t.lastVerdict = max(t.slowest, u.slowest), max(t.lastVerdict, u.lastVerdict)
 	t.slowestWrite, t.confirmsFailed = max(t.slowestWrite, u.slowestWrite), t.confirmsFailed+u.confirmsFailed
 }
@@ -236,6 +248,13 @@ func (f *fleet) serve() {
 	f.budget = min(f.budget, 0) + capacity*meanCost
 	for ; f.budget > 0 && len(f.queue) > 0; f.queue = f.queue[1:] {
 		v := f.queue[0]
+		if v.sent >= f.batch {
+			f.batch = f.now
+		}
+		if f.packetCost > 0 && v.caller.gateway.batches[v.ticket.Node] != f.batch {
+			v.caller.gateway.batches[v.ticket.Node], v.packet = f.batch, true
+			f.budget -= f.packetCost
+		}
 		f.budget, v.left = f.budget-v.cost, f.now+f.delay
 		f.served = append(f.served, v)
 	}
@@ -243,6 +262,9 @@ func (f *fleet) serve() {
 	for ; len(f.served) > 0 && f.served[0].left <= f.now; f.served = f.served[1:] {
 		v := f.served[0]
 		samples[v.ticket.Node].Add(v.cost, f.now-v.sent, v.write)
+		if v.packet {
+			samples[v.ticket.Node].Packets++
+		}
 		f.holds[v.ticket.Node] -= v.cost
 		if v.report = f.report(v.ticket.Node); v.ticket.Node != f.dead {
 			f.replies = append(f.replies, v)
@@ -250,6 +272,7 @@ func (f *fleet) serve() {
 	}
 	for node, s := range samples {
 		if !s.Empty() {
+			s.SenderRefuses = true // as a node takes of every client that keeps a window
 			f.governors[node].SetWriteTime(max(f.delay, ms))
 			f.governors[node].Observe(f.now, s, f.holds[node], len(f.gateways))
 		}

@@ -17,7 +17,7 @@ import (
 // Invariants:
 //  1. outstanding is the sum of what the groups have posted, and waiting that of their requests in the queue.
 //  2. Nothing is refused unless the client is impatient, and its judge has found an overload.
-//     The door is then shut while half a window waits. What goes first is never refused.
+//     The door is then shut while half a window waits, or a whole one for a group with nothing waiting. What goes first is never refused.
 type Outbox struct {
 	mu        Locker
 	impatient bool // as its groups have posted
@@ -110,8 +110,16 @@ func (o *Outbox) enter(now Time, cost int) (goes bool) {
 	if o.waiting > 0 || !o.window.admits(now, o.outstanding, cost) {
 		return false
 	}
-	o.outstanding += cost
+	o.count(cost)
 	return true
+}
+
+// count changes the cost that is outstanding.
+func (o *Outbox) count(change int) {
+	o.outstanding += change
+	if change > 0 {
+		o.window.flight = o.outstanding
+	}
 }
 
 // enqueue has a request wait, and reports whether a turn has come meanwhile.
@@ -132,7 +140,7 @@ func (o *Outbox) trust(now Time, cost int) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if w := &o.window; !w.saturated() {
-		w.recent.Served(now, 0, cost, flow.Grant{Span: max(w.span, w.target())})
+		w.earned, w.answered = w.left(now)+float64(cost), max(w.answered, now)
 	}
 }
 
@@ -158,11 +166,11 @@ type posting struct {
 func (o *Outbox) post(now Time, p posting) (ready bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.outstanding += p.change
+	o.count(p.change)
 	o.window.timeout, o.impatient = p.timeout, p.impatient
 	if j := &o.judge; p.served > 0 || p.shed {
 		if p.served > 0 {
-			o.window.served(now, p.took, p.served)
+			o.window.served(now, p.took, o.unexplainedWait(now), p.served)
 		}
 		j.answers, j.served = j.answers+1, j.served+p.served
 		if p.shed || o.window.saturated() {
@@ -175,6 +183,14 @@ func (o *Outbox) post(now Time, p posting) (ready bool) {
 	return o.hasTurn(now) || o.waitedTooLong(now)
 }
 
+// unexplainedWait returns the age of a backlog that may yet be taken for an overload, or zero.
+func (o *Outbox) unexplainedWait(now Time) time.Duration {
+	if !o.impatient || o.overloaded(now) {
+		return 0
+	}
+	return o.backlog(now).age
+}
+
 func (o *Outbox) backlog(now Time) backlog {
 	b := backlog{cost: o.waiting, requests: len(o.first) + len(o.ordinary)}
 	if len(o.ordinary) > 0 {
@@ -183,12 +199,16 @@ func (o *Outbox) backlog(now Time) backlog {
 	return b
 }
 
-// shut reports whether the door is, and counts so many requests that it has refused.
-func (o *Outbox) shut(now Time, refused int) bool {
+// shut reports whether the door is, to a group that has requests waiting or not. It counts so many that it has refused.
+func (o *Outbox) shut(now Time, waits bool, refused int) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.judge.refused += refused
-	return o.overloaded(now) && 2*o.waiting >= o.window.limit(now)
+	if !o.overloaded(now) {
+		return false
+	}
+	limit := o.window.limit(now)
+	return o.waiting >= limit || waits && 2*o.waiting >= limit
 }
 
 // A FlowState is what decides whether a group's requests are sent, held or refused. The Go client's Flow describes the fields.

@@ -6,12 +6,14 @@ import "time"
 //
 // A stall, an election, a burst or a slow network leaves a backlog that shrinks once the node serves. So an overload is proved
 // only at a node that serves all it can, by a backlog that is long and grows fast, or one that stands at twice that length.
+// What a stall has left does not count, nor what gathered while the node had room: that is the window's own doing.
 // It lasts while much is refused, here or at MaxPending. A few refusals may be its own doing, and prove nothing.
 type overloadJudge struct {
 	period          // the present one
 	last     period // the one before
 	recovers Time   // from a stall. Until then, the groups hand in what they have kept back
-	excused  int    // the part of the backlog that the stall has left
+	excused  int    // the part of the backlog that does not count
+	eased    Time   // when a period last found the node with room
 	until    Time   // the overload lasts
 }
 
@@ -59,6 +61,9 @@ func (j *overloadJudge) review(now Time, b backlog, w *window) {
 	if j.length > 2*max(j.last.length, w.timeout/2) && j.began != 0 {
 		j.recovers = now + min(j.length, longest)
 	}
+	if j.saturated == 0 {
+		j.excused += max(b.cost-j.waited, 0)
+	}
 	j.excused = min(j.excused, b.cost)
 	if now <= j.recovers {
 		j.excused = b.cost
@@ -67,11 +72,14 @@ func (j *overloadJudge) review(now Time, b backlog, w *window) {
 	if saturated {
 		j.growth = float64(b.cost-j.waited) / j.length.Seconds()
 	}
+	if !saturated || !w.saturated() {
+		j.eased = now
+	}
 
 	long := max(w.servesIn(longest), j.servesIn(longest), j.last.servesIn(longest))
 	grown, growth := b.cost-j.excused, min(j.growth, j.last.growth)
 	surges := grown > long && b.requests*grown >= longQueue*b.cost && growth > 0 && grown+int(growth*longest.Seconds()) > 2*long
-	stands := saturated && b.age > 2*longest && b.cost >= j.last.waited
+	stands := min(now-j.eased, b.age) > longest && grown > 2*long && b.cost >= j.last.waited
 	if surges || stands || j.refusedMuch() && j.last.refusedMuch() {
 		j.until = now + longest + 2*w.round()
 	}

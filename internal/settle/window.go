@@ -13,13 +13,14 @@ const widestWindow = 1 << 18
 //
 // A round is the node's queue, and the way: all else that delays an answer, such as disks, jitter, pauses and the
 // client's own lag. The window is what the node serves in the way and a target. By Little's law, its queue is then
-// that target, and no delay on the way holds anything back. See journal/220-one-window-for-each-node.md.
+// that target, and no delay on the way holds anything back. See journal/260-packets-are-no-queue.md.
 type window struct {
 	timeout time.Duration // see [Group.timeout]
 	report  flow.Report
 
-	recent  flow.Credit   // the cost that was served in the last span
-	usual   flow.Credit   // and in the last usualSpan of service
+	earned  float64       // the cost that is served in a span, by the latest round of answers
+	flight  int           // the cost that was outstanding when the latest request went
+	usual   flow.Credit   // the cost that was served in the last usualSpan of service
 	service time.Duration // a clock that passes over most of a stall, or of an idle time
 	span    time.Duration
 
@@ -27,10 +28,13 @@ type window struct {
 	answered   Time    // the last of them
 }
 
-const usualSpan = 500 * time.Millisecond
+const (
+	usualSpan     = 500 * time.Millisecond
+	shortestRound = time.Millisecond
+)
 
 // target is how long requests should queue at a node that is saturated. A question about a write waits behind them.
-func (w *window) target() time.Duration { return w.timeout / 5 }
+func (w *window) target() time.Duration { return w.timeout / 4 }
 
 // round returns how long answers have lately taken.
 func (w *window) round() time.Duration { return time.Duration(w.time / max(w.cost, 1)) }
@@ -46,35 +50,46 @@ func (w *window) saturated() bool {
 }
 
 // served counts an answer to a request of the given cost, which had been out for took.
-func (w *window) served(now Time, took time.Duration, cost int) {
+// A backlog that has waited for over a timeout widens the window by up to a quarter, so that the oldest ones shrink first.
+func (w *window) served(now Time, took, backlog time.Duration, cost int) {
 	gap := max(now-w.answered, 0)
 	w.service += min(gap, w.timeout/2+w.round())
+	w.earned = w.left(now)
 	kept := float64(w.target()) / float64(w.target()+gap)
 	w.cost, w.time, w.answered = w.cost*kept+float64(cost), w.time*kept+float64(took)*float64(cost), now
 	w.span = min(w.way(), w.longestWay()) + w.target()
+	w.span += min(max(backlog-w.timeout, 0), w.span) / 4
 	if !w.saturated() { // so that it doubles in each round, however long that is
 		w.span += w.way()
 	}
-	w.recent.Served(now, took, cost, flow.Grant{Span: w.span})
+	// A rate that is counted by the clock is too high just after a batch of answers, which is when it is used.
+	flight := float64(max(w.flight, cost))
+	w.earned += float64(cost) * min(float64(w.span)/float64(max(w.round(), shortestRound))-w.earned/flight, 1)
 	w.usual.Served(w.service, 0, cost, flow.Grant{Span: usualSpan})
 }
 
-// admits reports whether a request may join so much. It may pass the limit, unless the node is saturated and has
-// something already: one large write too many from each of hundreds of clients would be a long queue.
+// admits reports whether a request may join so much. It may pass the limit. But half of it must fit if the node is saturated
+// and has something already: one large write too many from each of hundreds of clients would be a long queue.
 func (w *window) admits(now Time, outstanding, cost int) bool {
 	if outstanding > 0 && w.saturated() {
-		outstanding += cost - 1
+		outstanding += cost / 2
 	}
 	return outstanding < w.limit(now)
 }
 
 // limit returns the cost at which requests must wait.
 func (w *window) limit(now Time) int {
-	earned := w.recent.Limit(now, flow.Grant{Span: max(w.span, w.target())})
+	earned := int(w.left(now))
 	if !w.saturated() { // a way that has suddenly grown has not lowered what the node can serve
 		earned = max(earned, w.servesIn(min(2*w.way(), w.longestWay())))
 	}
 	return min(w.report.Allowance+earned, widestWindow)
+}
+
+// left returns what is left of the earned cost, which fades once answers are overdue.
+func (w *window) left(now Time) float64 {
+	overdue := max(now-w.answered-w.round(), 0)
+	return w.earned * float64(w.target()) / float64(w.target()+overdue)
 }
 
 // servesIn returns the cost that the node has usually served in d.

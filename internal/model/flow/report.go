@@ -1,0 +1,57 @@
+package flow
+
+import (
+	"cmp"
+	"time"
+)
+
+// A Report is what a node tells a client that sizes its own window.
+type Report struct {
+	Allowance int           // for the connection; see [Grant]
+	Queue     time.Duration // for how long requests and their replies wait at the node, beyond what its disks, peers and packets explain
+}
+
+// InitialReport returns the one that a client assumes until the node has made one.
+func InitialReport() Report { return Report{Allowance: Initial().Allowance} }
+
+// Report returns what g implies, if that is all that a node says. It shortens the span by about the length of its queue.
+func (g Grant) Report() Report {
+	return Report{Allowance: g.Allowance, Queue: max(longestSpan-g.Span, 0)}
+}
+
+const (
+	// packetCost is the work in a packet and its answer, whatever they carry.
+	packetCost = 16
+
+	// shortestTimeout is the default election timeout. A busy node answers no sooner if it is shorter.
+	shortestTimeout = 200 * time.Millisecond
+
+	// longestGap is the most that a receiver with a queue leaves between two answers. A longer one is a stall.
+	longestGap = 10 * time.Millisecond
+)
+
+// A gauge holds what a [Governor] needs only for its Report.
+type gauge struct {
+	timeout  time.Duration // the election timeout
+	packets  float64       // decayed as the Governor's other sums are
+	quickest time.Duration // of the latest writes. It rises with the clock, so it follows a queue that is forming
+}
+
+func (g *gauge) observe(passed time.Duration, kept float64, s Sample) {
+	g.packets = g.packets*kept + float64(s.Packets)
+	g.quickest = least(g.quickest+min(passed, longestGap), s.quickest)
+}
+
+// Report returns what to tell each client that sizes its own window.
+//
+// Reading hundreds of connections takes its time however little each has sent. Clients that took that for a queue would
+// send smaller packets, and be served less. But it delays verdicts too, so it excuses only a third of an election timeout.
+// Allowances come on top of all windows, so they shrink as the queue grows. See journal/260-packets-are-no-queue.md.
+func (g *Governor) Report() Report {
+	stay := min(g.Stay(), spread*cmp.Or(g.gauge.quickest, g.Stay()))
+	queue, packets := max(stay-g.base(), 0), packetCost*g.gauge.packets
+	inPackets := time.Duration(float64(queue) * packets / max(g.cost+packets, 1))
+	timeout := max(g.gauge.timeout, shortestTimeout)
+	queue -= min(inPackets, timeout/3)
+	return Report{Allowance: g.allowance(min(int(queue/(timeout/16)), mostHalvings)), Queue: queue}
+}
