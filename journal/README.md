@@ -241,4 +241,5 @@ Models wrote and checked all of it. An entry describes the code of its time, and
 - [281. Rows of seats](281-rows-of-seats.md)
 - [284. The server runs the cart](284-the-server-runs-the-cart.md)
 - [276. What uses up a proxy's timeout](276-what-uses-up-a-timeout.md)
+- [277. Reading past a command that waits](277-reading-past-a-command-that-waits.md)
 - [291. Testing where the new features meet](291-testing-where-features-meet.md)

@@ -34,6 +34,7 @@ type Call struct {
 	state      callState
 	incomplete bool  // it has yet to fetch a response
 	once       bool  // its write has ONCE
+	first      bool  // it goes before those that wait for credit
 	unleased   bool  // its write has REQ, and may follow one with ONCE
 	tag        int64 // its number on a tagged connection, or 0
 	one        [1]request.Request
@@ -47,7 +48,7 @@ type Call struct {
 	fetched       int64 // bytes of responses that it has asked for, which are part of its cost
 	class         int   // of the pool that it came from
 
-	came     time.Duration // at a proxy, the earliest that its command can have come
+	came     time.Duration // the earliest that its command can have come
 	read     time.Duration // when its command was
 	admitted time.Duration // when it became its connection's next
 	began    time.Duration // when it was last run
@@ -58,6 +59,7 @@ type Call struct {
 	queued      bool
 	nextInQueue *Call
 	nextInSlot  *Call
+	deferred    *list.Element // its place among the deferred calls
 	lacking     *list.Element // its place in the connection's list of that name
 }
 
@@ -101,9 +103,9 @@ func (k *Call) isLike(other *Call) bool {
 
 // Finished implements [request.Owner].
 // Of a burst of calls, only the first wakes the driver.
-func (k *Call) Finished(*request.Request) {
+func (k *Call) Finished(r *request.Request) {
 	p := k.pipeline
-	if r := k.Request(); k.once && k.state == running && k.Slot != NoSlot && !r.Skipped && !decided(r) {
+	if k.once && r == k.Request() && k.Slot != NoSlot && !r.Skipped && !decided(r) {
 		p.openIDs.add(r.Group, k.Slot, r.ID) // here, before the Cluster goes on to the next write
 	}
 	k.handBack()

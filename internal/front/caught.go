@@ -11,7 +11,7 @@ import (
 // A write that waits unread at an election is owed its verdict as soon as one that has been read. Only the core can
 // cancel it. So if it still waits after one timeout, it is read without credit, and joins the backlog there.
 // Nothing tells when it was sent, since a client's machine keeps what this one has no room for. So input is
-// taken to be from when the node fell behind with that connection. See journal/208-a-deadline-in-every-queue.md.
+// taken to be as old as the first that came since its connection last ran dry. See journal/208-a-deadline-in-every-queue.md.
 
 // mostUnread bounds the cost that a node takes in this way at an election, since a flood has no end, and other
 // writes wait for its cancellations. It is that of about 37,000 holds, or 32 MiB.
@@ -57,9 +57,9 @@ func (e *elections) note(m *cluster.Map, now election) (found bool) {
 //
 // Input can run out between two commands while the client's machine has more. So the scripts that follow a caught one are caught too,
 // until the connection's backlog has committed. If one has been cancelled instead, the rest would hardly be in time either.
-func (p *Pipeline) takeUnread(r *request.Request, next decision) bool {
-	script := p.Command.IsScript
-	if r.Kind != request.Write || (r.ID.IsZero() || r.Plain()) && !script || r.FailFast {
+func (p *Pipeline) takeUnread(k *Call, next decision) bool {
+	r, script := k.Request(), k.command.IsScript
+	if !k.isOwedVerdict() {
 		return false
 	}
 	e := &p.env.elections
@@ -68,29 +68,53 @@ func (p *Pipeline) takeUnread(r *request.Request, next decision) bool {
 	if p.calls <= p.intake.followers {
 		p.intake.scriptCaught = 0
 	}
-	cameBefore := p.intake.behindSince < latest.at || script && max(p.intake.scriptCaught, p.intake.scriptCancelled) >= latest.at
-	recent := since < 2*timeout || script && p.intake.behindSince < latest.at && since < starvedTimeouts*timeout
+	cameBefore := k.came < latest.at || script && max(p.intake.scriptCaught, p.intake.scriptCancelled) >= latest.at
+	recent := since < 2*timeout || script && k.came < latest.at && since < starvedTimeouts*timeout
 	if !cameBefore || !recent || e.taken.Load() >= mostUnread {
 		return false
 	}
 	if next == wait && since < timeout || next != take && p.intake.resending(p.Now) {
 		return false
 	}
+	if r.CaughtBy != latest.term { // it may be judged again, if it has deferred calls before it
+		e.taken.Add(int64(r.Cost()))
+	}
 	r.CaughtBy = latest.term
 	if script {
 		p.intake.scriptCaught = p.Now
 		p.intake.followers++
-		if p.intake.behindSince < latest.at || next != take {
+		if k.came < latest.at || next != take {
 			p.intake.followers = 0
 		}
 	}
-	e.taken.Add(int64(r.Cost()))
 	return next != take
 }
 
+// isOwedVerdict reports whether an election that k waits through makes its verdict due. That of a FAILFAST write never waits.
+func (k *Call) isOwedVerdict() bool {
+	r := k.Request()
+	return r.Kind == request.Write && !r.FailFast && (!r.ID.IsZero() && !r.Plain() || k.command.IsScript)
+}
+
+// isCaught reports whether k is owed a verdict, and has waited through its group's latest election.
+func (p *Pipeline) isCaught(k *Call) bool {
+	return k.isOwedVerdict() && k.came < (*p.env.elections.latest.Load())[k.Request().Group].at
+}
+
+// electionIsRecent reports whether verdicts are due for the latest election, in any group.
+func (p *Pipeline) electionIsRecent() bool {
+	e := p.env.lastElection.Load()
+	return e != nil && p.Now-e.at < 2*max(e.timeout, leastTimeout)
+}
+
+// mayHideCaught reports whether the unread input may have such writes. Only on a tagged connection could their replies pass the others.
+func (p *Pipeline) mayHideCaught() bool {
+	return p.tagged && p.namesWrites && p.electionIsRecent() && p.intake.behindSince < p.env.lastElection.Load().at
+}
+
 // takeLeaderless marks a script that is read while the map names no leader. The core may know of one already, and would take it for new.
-func (p *Pipeline) takeLeaderless(r *request.Request) {
-	if p.Command.IsScript && r.Kind == request.Write && !r.FailFast {
-		r.CaughtBy = request.EndlessTerm
+func takeLeaderless(k *Call) {
+	if k.command.IsScript && k.isOwedVerdict() {
+		k.Request().CaughtBy = request.EndlessTerm
 	}
 }

@@ -12,6 +12,13 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/syntax"
 )
 
+// judgeUnread is takeUnread for a request that is just being read.
+func judgeUnread(p *Pipeline, r *request.Request, next decision) bool {
+	k := &Call{Reqs: []request.Request{*r}, command: p.Command, came: p.intake.behindSince}
+	defer func() { *r = *k.Request() }()
+	return p.takeUnread(k, next)
+}
+
 func TestPlainScriptsStayCaughtThoughTheirInputRunsOutForAMoment(t *testing.T) {
 	const elected = time.Second
 	c := &Pipeline{env: new(Shared)}
@@ -20,7 +27,7 @@ func TestPlainScriptsStayCaughtThoughTheirInputRunsOutForAMoment(t *testing.T) {
 	for _, name := range []string{"eval", "eval", "set"} {
 		c.Command = &Label{IsScript: name == "eval"}
 		r := request.Request{Kind: request.Write, Write: command.NewVoid(outcome.Cancelled)}
-		if taken := c.takeUnread(&r, wait); taken != (name == "eval") {
+		if taken := judgeUnread(c, &r, wait); taken != (name == "eval") {
 			t.Errorf("%s is read without credit: %v", name, taken)
 		}
 		c.intake.behindSince = c.Now
@@ -35,7 +42,7 @@ func TestNewScriptsAreNotCaughtOnceABacklogHasBeenServedInTime(t *testing.T) {
 	c.Command = &Label{IsScript: true}
 	for _, want := range []uint64{3, 3, 0} {
 		r := request.Request{Kind: request.Write, Write: command.NewVoid(outcome.Cancelled)}
-		if c.takeUnread(&r, take); r.CaughtBy != want {
+		if judgeUnread(c, &r, take); r.CaughtBy != want {
 			t.Errorf("a script is caught by term %d, want %d", r.CaughtBy, want)
 		}
 		c.intake.behindSince = c.Now
@@ -59,7 +66,7 @@ func behindAtAnElection(t *testing.T) (*Pipeline, func(source string, after time
 		c.Command = &Label{IsScript: true}
 		c.Now = elected + after
 		r := request.Request{Kind: request.Write, Write: w}
-		c.takeUnread(&r, next)
+		judgeUnread(c, &r, next)
 		return r.CaughtBy != 0
 	}
 }

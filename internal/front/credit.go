@@ -1,7 +1,6 @@
 package front
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/front/wording"
@@ -25,57 +24,6 @@ const retryShed = 20 * time.Millisecond
 // KeepCredit notes whether the client keeps its own credit.
 func (p *Pipeline) KeepCredit(keeps bool) { p.intake.clientKeeps, p.Account.reserved = keeps, keeps }
 
-// awaitCredit waits until k may run, and charges it. If it returns false, k is to be shed.
-//
-// A call for a group without a leader is free, since it is no work until there is one. Only
-// memory bounds those, unless their client resends. Nor does a write wait that an election has caught.
-// A proxy has a window in place of all this.
-func (p *Pipeline) awaitCredit(k *Call) bool {
-	if p.env.Proxy {
-		p.awaitWindow(k)
-		return true
-	}
-	r, in := k.Request(), &p.intake
-	in.noteID(p.Now, r)
-	in.behindSince = cmp.Or(in.behindSince, p.readAt)
-	free, next := p.judge(r)
-	if !free && next == wait {
-		free, next = p.waitForCredit(r)
-	}
-	if !free && next == take {
-		k.work = int32(len(k.Reqs) * r.Cost())
-		in.outstanding += int(k.work)
-	}
-	r.Credited = in.clientKeeps && r.FailFast
-	return free || next == take
-}
-
-// judge returns the intake's decision on r, and whether r may go without credit.
-func (p *Pipeline) judge(r *request.Request) (free bool, next decision) {
-	in := &p.intake
-	free = p.env.latest.Load().Groups[r.Group].Leader == 0 && !in.resending(p.Now)
-	if free {
-		p.takeLeaderless(r)
-	} else {
-		next = in.decide(p.Now, r, 0)
-	}
-	if next != take && p.loads != nil {
-		next = p.decideBesideWaiting(r)
-	}
-	return free || p.takeUnread(r, next), next
-}
-
-func (p *Pipeline) waitForCredit(r *request.Request) (free bool, next decision) {
-	began := p.env.Clock()
-	p.intake.waitingSince = cmp.Or(p.intake.waitingSince, began)
-	p.driver.Await(func() bool {
-		free, next = p.judge(r)
-		return free || next != wait
-	})
-	p.env.Gate.paused.Add(int64(p.Now - began))
-	return free, next
-}
-
 // decideBesideWaiting judges r for a tagged connection, whose groups that wait must hold up no other.
 // One that has a leader may only be behind, so it gets no more than the node's total.
 func (p *Pipeline) decideBesideWaiting(r *request.Request) decision {
@@ -92,8 +40,8 @@ func (p *Pipeline) decideBesideWaiting(r *request.Request) decision {
 	return take
 }
 
-// shed answers k without running it.
-func (p *Pipeline) shed(k *Call) {
+// refuseForLoad gives k the reply of a call that is shed.
+func (p *Pipeline) refuseForLoad(k *Call) {
 	switch r := k.Request(); {
 	case r.FailFast:
 		r.Outcome, r.RetryAfter = outcome.Refusal(outcome.Overloaded), retryShed
@@ -107,7 +55,6 @@ func (p *Pipeline) shed(k *Call) {
 	}
 	p.env.Gate.shed.Add(1)
 	k.Slot, k.Values, k.Reserve = NoSlot, 0, 0
-	p.answer(k)
 }
 
 func overloadedReadForm(dst []byte, _ *Call) []byte {
@@ -122,6 +69,9 @@ func overloadedForm(dst []byte, k *Call) []byte {
 func (p *Pipeline) releaseCredit(k *Call) {
 	r := k.Request()
 	p.intake.finish(p.Now, p.Now-k.began, r, int(k.work))
+	if k.first {
+		p.intake.first -= int(k.work)
+	}
 	if k.tag != 0 {
 		p.loads[r.Group].work -= k.work
 	}

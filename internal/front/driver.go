@@ -70,7 +70,7 @@ func (p *Pipeline) InputDone(more, partial bool) {
 	if p.dry {
 		p.intake.behindSince = 0
 	}
-	if !more {
+	if !more && p.deferrals.calls.Len() == 0 {
 		p.intake.waitingSince = 0
 	}
 }
@@ -115,6 +115,7 @@ func (p *Pipeline) Owed() int { return p.calls }
 // A Wait says what a pipeline waits for.
 type Wait struct {
 	Credit    bool          // its input has been left unread for that
+	Deferred  int           // calls that have been read, and have no credit
 	Turn      bool          // many of its calls wait for others on their slots
 	Room      bool          // it has been denied some
 	Due       time.Duration // how long after the last election it stops waiting for that, or 0
@@ -128,6 +129,7 @@ type Wait struct {
 func (p *Pipeline) Waits() Wait {
 	w := Wait{Credit: p.intake.waitingSince != 0, Turn: !p.slots.hasRoom(), Room: p.shortage.latest > 0, Responses: p.lacking.Len(), Head: p.queue.head != nil}
 	w.Parked = len(p.waiters) > 0 && p.waiters[0].waiter.stage == parked
+	w.Deferred = p.deferrals.calls.Len()
 	w.Large = p.headIsTruncated() && p.slots.isStill(p.queue.head.Slot)
 	if p.shortage.due != 0 {
 		w.Due = p.shortage.due - p.env.lastElection.Load().at

@@ -34,11 +34,12 @@ type intake struct {
 	link        linkQueue
 
 	outstanding, posted int // cost, and how much of it the gate counts
+	first               int // the part of it that is of calls which go first
 	served              flow.Sample
 	period              int64         // see gate.observe
 	unread              time.Duration // for how long the latest input waited for a loop, which is a part of the node's queue
 
-	behindSince     time.Duration // when the first request was read since the input last ran out between two commands, or zero
+	behindSince     time.Duration // the date of the first request since the input last ran out between two commands, or zero
 	scriptCaught    time.Duration // when it last read a script that an election had caught
 	scriptCancelled time.Duration // when one of its scripts was last answered so
 	followers       int           // scripts that have counted as caught only for following such a one, and had credit
@@ -53,6 +54,7 @@ type decision uint8
 
 const (
 	take decision = iota
+	free          // take it without credit
 	wait
 	shed
 )
@@ -88,12 +90,19 @@ func mayShed(r *request.Request) bool {
 	return r.Kind == request.Read || r.Write.Kind() != command.Void && r.Write.Kind() != command.Watch
 }
 
-// noteID looks for a resend to this node. A FAILFAST write is none: its earlier attempts have been answered.
+// hasCreditForFirst reports whether a call that goes first may. It waits only for others that do.
+func (in *intake) hasCreditForFirst(now time.Duration) bool {
+	return in.first < in.credit.Limit(now, in.gate.grant())
+}
+
+// noteID reports whether r is a resend to this process, and no part of a storm. A FAILFAST write is none: its earlier attempts have been answered.
 // Nor does ONCE make a storm, since a library resends a pipeline only after closing its connection.
-func (in *intake) noteID(now time.Duration, r *request.Request) {
-	if r.Kind == request.Write && !r.FailFast && !r.ID.IsZero() && !r.Plain() && in.gate.sawBefore(r.ID) {
+func (in *intake) noteID(now time.Duration, r *request.Request) (resent bool) {
+	resent = r.Kind == request.Write && !r.FailFast && !r.ID.IsZero() && in.gate.sawBefore(r.ID)
+	if resent && !r.Plain() {
 		in.noteResend(now)
 	}
+	return resent && !in.resending(now)
 }
 
 func (in *intake) noteResend(now time.Duration) {

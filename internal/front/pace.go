@@ -38,27 +38,21 @@ func (p *Pipeline) windowOf(s *Label) *Window {
 	return &p.window
 }
 
-// awaitWindow waits until k may run. A write whose verdict is due does not wait. Nor does any in an outage, so that a group which is down holds up no other.
-func (p *Pipeline) awaitWindow(k *Call) {
-	r := k.Request()
-	if r.Kind != request.Write || r.FailFast || r.Write.Kind() == command.Void {
-		return
+// judgeByWindow is a proxy's decision on k. A write whose verdict is due does not wait. Nor does any in an outage, so that a group which is down holds up no other.
+func (p *Pipeline) judgeByWindow(k *Call) decision {
+	switch r := k.Request(); {
+	case r.Kind != request.Write || r.FailFast || r.Write.Kind() == command.Void:
+		return free
+	case p.windowOf(k.command).Open(p.Now, k.first, p.pace()) || p.delay.Outage(p.Now) || k.caughtFor() > 0:
+		return take
 	}
-	w := p.windowOf(p.Command)
-	if !p.mayPass(w, k) {
-		p.driver.Await(func() bool { return p.mayPass(w, k) })
-	}
-	k.paced = int32(r.Cost())
-	w.Enter(int(k.paced))
-}
-
-func (p *Pipeline) mayPass(w *Window, k *Call) bool {
-	return w.Open(p.Now, p.pace()) || p.delay.Outage(p.Now) || k.caughtFor() > 0
+	return wait
 }
 
 func (p *Pipeline) leaveWindow(k *Call) {
 	served := k.Request().Outcome.Status == outcome.Committed
-	p.windowOf(k.command).Leave(p.Now, p.Now-k.admitted, int(k.paced), served, p.pace())
+	p.windowOf(k.command).Leave(p.Now, p.Now-k.admitted, int(k.paced), k.first, served, p.pace())
+	k.paced = 0
 }
 
 // noteDelay looks whether the next reply waits for a group that does not serve.

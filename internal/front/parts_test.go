@@ -57,11 +57,11 @@ func TestAWindowFillsItsWayAndKeepsItsQueueShort(t *testing.T) {
 		served := 0
 		for now := ms; now < 20*time.Second; now += ms {
 			for ; len(open) > 0 && open[0].ends <= now; open = open[1:] {
-				w.Leave(now, now-open[0].began, 4, true, pace)
+				w.Leave(now, now-open[0].began, 4, false, true, pace)
 				served, longest = served+1, max(longest, now-open[0].began)
 			}
-			for w.Open(now, pace) {
-				w.Enter(4)
+			for w.Open(now, false, pace) {
+				w.Enter(4, false)
 				free = max(free, now) + c.each
 				open = append(open, write{now, free + c.way})
 			}

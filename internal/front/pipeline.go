@@ -81,6 +81,7 @@ type Pipeline struct {
 	blind                bool // an ID was left open, and its slot is not known
 
 	intake    intake
+	deferrals deferrals
 	guess     guess
 	loads     []groupLoad // if tagged
 	stalled   stalledSum
@@ -129,6 +130,7 @@ func (p *Pipeline) step(now time.Duration) (more bool) {
 		p.fetchingAside += p.queue.pop().fetched
 		p.advanceQueue()
 	}
+	p.startDeferred()
 	if len(p.batch) > 0 {
 		p.open.closeAll()
 		p.env.cluster.Submit(p.batch)
@@ -210,7 +212,7 @@ func (p *Pipeline) dropTables() {
 	p.finished.swap(nil)
 	p.taken, p.uncollected = nil, nil
 	p.batch, p.loads, p.slots, p.mostCalls = nil, nil, newSlotOrder(), 0
-	p.open = openReads{}
+	p.open, p.deferrals.bySlot = openReads{}, nil
 }
 
 // headMayGrow reports whether the head of the queue may take all the room it needs.
@@ -259,6 +261,9 @@ func (p *Pipeline) collect(k *Call) {
 	}
 	if k.work > 0 && !k.Request().Skipped {
 		p.releaseCredit(k)
+	}
+	if k.paced > 0 && k.first && !k.Request().Skipped {
+		p.leaveWindow(k)
 	}
 	if k.load > 0 {
 		p.noteAnswer(k)

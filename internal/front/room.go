@@ -22,12 +22,13 @@ import (
 type Ceiling int64
 
 const (
-	ForSpeed    Ceiling = 3 // buffers that are larger than they need be
-	ForKeeping  Ceiling = 4 // above this, such buffers are given back
-	ForInput    Ceiling = 6 // commands that are not complete, and transactions before EXEC
-	ForCommands Ceiling = 7 // commands, and the answers to reads
-	ForAnswers  Ceiling = 8 // the responses to writes, and what clients and operators ask about the cluster
-	forCredit   Ceiling = 9 // clients that keep their credit need little, and have their steps between the last two
+	forDeferring Ceiling = 2 // commands that are read before they have credit
+	ForSpeed     Ceiling = 3 // buffers that are larger than they need be
+	ForKeeping   Ceiling = 4 // above this, such buffers are given back
+	ForInput     Ceiling = 6 // commands that are not complete, and transactions before EXEC
+	ForCommands  Ceiling = 7 // commands, and the answers to reads
+	ForAnswers   Ceiling = 8 // the responses to writes, and what clients and operators ask about the cluster
+	forCredit    Ceiling = 9 // clients that keep their credit need little, and have their steps between the last two
 )
 
 const (

@@ -19,15 +19,18 @@ func (p *Pipeline) Start(k *Call) {
 		p.startWaiter(k)
 		return
 	}
-	if !p.awaitCredit(k) {
-		p.shed(k)
+	k.command = p.Command
+	if p.tagged {
+		k.Slot = NoSlot
+	}
+	next := p.awaitTurn(k)
+	if next == shed {
+		p.refuseForLoad(k)
+		p.answer(k)
 		return
 	}
 	if r := k.Request(); r.Plain() && p.leftDuringWait() {
 		r.Lease.Sent = lease.Past
-	}
-	if p.tagged {
-		k.Slot = NoSlot
 	}
 	if k.Values > 0 {
 		k.Request().Query.SetLimit(k.Reserve)
@@ -36,14 +39,26 @@ func (p *Pipeline) Start(k *Call) {
 		}
 	}
 	p.admit(k)
+	if next == wait {
+		p.deferrals.add(k)
+		return
+	}
+	p.charge(k, next)
+	if !p.launch(k) && !p.slots.hasRoom() {
+		p.driver.Await(p.slots.hasRoom)
+	}
+}
+
+// launch runs a call that has its credit, or queues it on its slot.
+func (p *Pipeline) launch(k *Call) (runs bool) {
 	if p.tagged {
 		p.noteStart(k)
 	}
-	if k.Slot == NoSlot || p.slots.enter(k) {
+	runs = k.Slot == NoSlot || p.slots.enter(k)
+	if runs {
 		p.run(round{head: k, n: 1})
-	} else if !p.slots.hasRoom() {
-		p.driver.Await(p.slots.hasRoom)
 	}
+	return runs
 }
 
 // answer admits a call whose reply is already in its buffer.

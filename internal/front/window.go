@@ -22,6 +22,7 @@ type Window struct {
 
 	credit      flow.Credit
 	outstanding int
+	first       int           // the part of that which goes first
 	fastest     time.Duration // round since the connection was idle, or 0
 }
 
@@ -40,18 +41,28 @@ func (w *Window) grant(p Pace) flow.Grant {
 	return g
 }
 
-// Open reports whether another write may begin.
-func (w *Window) Open(now time.Duration, p Pace) bool {
-	return w.outstanding < w.credit.Limit(now, w.grant(p))
+// Open reports whether another write may begin. One that goes first waits only for others that do.
+func (w *Window) Open(now time.Duration, first bool, p Pace) bool {
+	limit := w.credit.Limit(now, w.grant(p))
+	return w.outstanding < limit || first && w.first < limit
 }
 
 // Enter counts a write that begins.
-func (w *Window) Enter(cost int) { w.outstanding += cost }
+func (w *Window) Enter(cost int, first bool) {
+	w.outstanding += cost
+	if first {
+		w.first += cost
+	}
+}
 
 // Leave counts its reply, which was ready after took. Replies must be counted in their
-// order. Otherwise later writes could keep passing a slow one, until that timed out.
-func (w *Window) Leave(now, took time.Duration, cost int, served bool, p Pace) {
+// order. Otherwise later writes could keep passing a slow one, until that timed out. Those that go first are
+// counted at once, since the replies before them may need their room.
+func (w *Window) Leave(now, took time.Duration, cost int, first, served bool, p Pace) {
 	w.outstanding -= cost
+	if first {
+		w.first -= cost
+	}
 	if !served {
 		return
 	}

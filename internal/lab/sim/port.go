@@ -125,6 +125,9 @@ func (pt *port) turn() {
 func (pt *port) advance() {
 	pt.Advance(pt.door.now(), pt.readDone)
 	pt.Post(0)
+	if pt.Waits().Deferred > 0 {
+		pt.sim().mark("front.deferred")
+	}
 }
 
 // A stopped reader unwinds by a panic with this.

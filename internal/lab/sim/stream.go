@@ -89,11 +89,14 @@ func (c *connections) begin() {
 	s, b := c.s, &batch{prefix: pick(c.s.rand, "", "", "ONCE", "REQ"), calm: c.calm}
 	keys := 1 + s.rand.IntN(3)
 	reads, padding := pick(s.rand, 0, 0.3, 0.7), pick(s.rand, 1, 40, 900)
+	confirms := pick(s.rand, 0, 0.15)
 	for i := range pick(s.rand, 3, 12, 60) {
 		o := order{key: fmt.Sprintf("{b%d.%d}log", len(c.batches), s.rand.IntN(keys))}
 		switch {
 		case s.chance(0.03):
 			o = order{words: []string{"BARRIER"}}
+		case s.chance(confirms):
+			o = order{words: b.write(s, "DELIFEQ", o.key, "no log")}
 		case s.chance(reads):
 			o.words = pick(s.rand, []string{"GET", o.key}, []string{"GET", o.key}, []string{"GETRANGE", o.key, "0", "-1"})
 		case s.chance(0.1):

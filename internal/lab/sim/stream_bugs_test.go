@@ -16,6 +16,7 @@ var connectionBugs = []bug{
 	{"the resend of a pipeline is not recognised", "front/stints.go", []string{"if gone {", "if gone && false {"}},
 	{"a copy does not wait for news of the first client", "front/stints.go", []string{"known && unseen <= waited", "known"}},
 	{"a connection without credit is refused", "front/intake.go", []string{"case in.storms(now) && mayShed(r):", "case mayShed(r):"}},
+	{"a call passes a deferred one of its slot", "front/deferred.go", []string{"return onSlot ||", "return onSlot && false || k.kind() != request.Read &&"}},
 	{"a fetched response stays charged", "front/pipeline.go", []string{"k)) - k.cost)", "k)) - k.cost + int(k.fetched))"}},
 
 	{"a proxy sends a slot's writes side by side", "front/relay/table.go", []string{"if slot != request.NoSlot {", "if false {"}},

@@ -3,6 +3,13 @@ package command
 // EndsHold reports whether w has the form of a confirm or a release: it tests for a token, claims or returns a pool's units, or is a cart's.
 // Such a write goes first in a queue, since its buyer has a seat already. The form decides nothing else.
 func (w Write) EndsHold() bool {
+	if w.Kind() == Sequence { // a proxy's, in which the earlier commands of that slot go along
+		for _, part := range w.Parts() {
+			if part.Write != nil && part.Write.EndsHold() {
+				return true
+			}
+		}
+	}
 	if w.Kind() != Txn {
 		return w.IsCartCall()
 	}
