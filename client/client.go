@@ -148,6 +148,7 @@ func (c *Client) Connect(ctx context.Context) error { return c.engine.Connect(ct
 // Poll is for a caller that starts its requests from one busy loop. It runs the callbacks of the
 // replies that have arrived, calls step, and sends what those have started, all on the caller's goroutine
 // and without waiting. That takes less processor time, most of all if each such loop has a Client of its own.
+// The StartGets and StartMGets of one group then travel as one request.
 //
 // While Poll is called, the Client's own goroutines leave that work to it, so any request may wait for the
 // next call. They take over again after 5 ms without one.

@@ -6,8 +6,6 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/network/engine"
-	"github.com/tallyhoe/verdict/internal/network/resp"
-	"github.com/tallyhoe/verdict/internal/settle"
 )
 
 // An Item is what a read found under one key: whether it was Found, and its Value. GetV also gives the
@@ -69,12 +67,12 @@ func (c *Client) StartGetV(key []byte, done ReadFunc) {
 //
 //go:noinline
 func (c *Client) startOne(name string, key []byte, done ReadFunc) {
-	startRead(c, name, [][]byte{key}, nil, readCaller(done))
+	c.startValues(name, [][]byte{key}, done)
 }
 
 // StartMGet is [Client.MGet] with a callback.
 func (c *Client) StartMGet(keys [][]byte, done ReadFunc) {
-	startRead(c, "MGET", keys, nil, readCaller(done))
+	c.startValues("MGET", keys, done)
 }
 
 func startRead[K string | []byte](c *Client, name string, keys []K, refuse error, caller engine.Caller) engine.Handle {
@@ -82,16 +80,15 @@ func startRead[K string | []byte](c *Client, name string, keys []K, refuse error
 	if err != nil {
 		refuse = err
 	}
-	return c.engine.Submit(slot, c.engine.Now(), refuse, func(r *engine.Request) {
-		body := resp.AppendBulk(r.Data.Body[:0], name)
-		for _, key := range keys {
-			body = resp.AppendBulk(body, key)
-		}
-		r.Kind = settle.Read
-		job := &r.Data // filled in place, since a copy would wait for the stores to body
-		job.Body, job.Words, job.Items, job.Caller = body, 1+len(keys), int32(len(keys)), caller
-		job.Versioned, job.Whole = name == "GETV", false
-	})
+	return engine.SubmitRead(c.engine, name, slot, keys, refuse, caller)
+}
+
+// startValues starts a read that cannot be abandoned. A GET or an MGET may then share its request with others.
+func (c *Client) startValues(name string, keys [][]byte, done ReadFunc) {
+	slot, err := slotOfAll(keys)
+	if err != nil || name == "GETV" || !c.engine.Bundle(name, slot, keys, readCaller(done)) {
+		engine.SubmitRead(c.engine, name, slot, keys, err, readCaller(done))
+	}
 }
 
 func slotOfAll[K string | []byte](keys []K) (slot int, err error) {

@@ -98,7 +98,7 @@ func (p *Pipeline) add(k *Call) {
 	p.recount(k)
 	p.Account.claimed = 0
 	k.admitted = p.Now
-	p.calls++
+	p.calls += k.Request().Commands()
 	p.mostCalls = max(p.mostCalls, p.calls)
 	if p.tagged {
 		p.lastTag++

@@ -35,6 +35,16 @@ func (p *Pipeline) NewRead(slot int, values, facts [][]byte, f Form) *Call {
 	return k
 }
 
+// NewJoinedRead returns the call of a tagged connection for a query of values, which stands for so many reads.
+func (p *Pipeline) NewJoinedRead(g cluster.GroupID, q command.Query, keys, reads int, f Form) *Call {
+	reserve := p.claimAnswer(min(keys*int(p.guess), LargeReply))
+	k := p.NewCall(len(q)+reserve, f)
+	k.Buf, k.Values, k.Reserve = append(k.Buf[:0], q...), keys, reserve
+	r := k.Request()
+	r.Kind, r.Group, r.Query, r.Joined = request.Read, g, k.Buf, int32(reads-1)
+	return k
+}
+
 // NewPageCall returns the call for a List or a Changes. Its page ends early if it cannot have the room that it wants.
 func (p *Pipeline) NewPageCall(g cluster.GroupID, q command.Query, want int, f Form) *Call {
 	reserve := p.claimAnswer(want)

@@ -17,6 +17,7 @@ type table[T any] struct {
 	free        []*Request[T]
 	first, last *Request[T]
 	len         int
+	calls       int // that they stand for
 }
 
 // keptSlots is the most requests that an empty table keeps for reuse.
@@ -46,6 +47,7 @@ func (t *table[T]) add(r *Request[T]) {
 	}
 	t.last = r
 	t.len++
+	t.calls += 1 + r.Joined
 }
 
 func (t *table[T]) remove(r *Request[T]) {
@@ -63,6 +65,7 @@ func (t *table[T]) remove(r *Request[T]) {
 	r.born = 0
 	t.free = append(t.free, r)
 	t.len--
+	t.calls -= 1 + r.Joined
 }
 
 // find returns the pending request that a ticket was issued for, or nil.

@@ -36,6 +36,28 @@ func CheckQuery(q command.Query, g cluster.GroupID, groups int, level cluster.Le
 	return c.result(g, groups)
 }
 
+// GroupOfValues checks a query of values whose keys may be of several slots. It returns their one group, and their number.
+func GroupOfValues(q command.Query, groups int) (g cluster.GroupID, keys int, err error) {
+	if !q.Valid() || q.Kind() != command.Values || len(q) == command.ValuesHeader {
+		return 0, 0, ErrEncoding
+	}
+	for key := range q.Keys() {
+		var set keySet
+		err = set.add(key)
+		own := cluster.GroupOf(set.slot, groups)
+		switch {
+		case err != nil:
+			return 0, 0, err
+		case keys == command.MaxKeys:
+			return 0, 0, ErrTooLarge
+		case keys > 0 && own != g:
+			return 0, 0, errWrongGroup
+		}
+		g, keys = own, keys+1
+	}
+	return g, keys, nil
+}
+
 // A checker gathers keys, and keeps the first error.
 type checker struct {
 	level cluster.Level

@@ -28,12 +28,15 @@ type polls struct {
 	mu     sync.Mutex
 	timer  *time.Timer
 	lapsed atomic.Pointer[chan struct{}] // closed when the polls stop; nil while there are none
+	ended  func()                        // is then called
 }
+
+func (p *polls) goOn() bool { return p.lapsed.Load() != nil }
 
 // grace returns for how long the alarm is to leave a tick to a poll.
 // On another thread, a tick takes the group's memory and lock from the caller's loop.
 func (p *polls) grace() time.Duration {
-	if p.lapsed.Load() == nil {
+	if !p.goOn() {
 		return 0
 	}
 	return pollLapse / 2
@@ -54,10 +57,11 @@ func (p *polls) renew() {
 
 func (p *polls) lapse() {
 	p.mu.Lock()
-	defer p.mu.Unlock()
 	if lapsed := p.lapsed.Swap(nil); lapsed != nil {
 		close(*lapsed)
 	}
+	p.mu.Unlock()
+	p.ended()
 }
 
 // A polledReader is a connection's reading side, while polls have it. Its lock is taken before a group's.
@@ -79,6 +83,7 @@ func (c *Client) Poll(step func()) {
 	c.alarm.take(c.Now(), func(i int) { c.groups[i].tick() })
 	step()
 	now := c.Now()
+	c.bundles.sendAll(now)
 	for conn := range c.conns {
 		conn.writePolled(now)
 	}

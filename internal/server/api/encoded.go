@@ -215,6 +215,30 @@ func encodedRead(c *conn, args [][]byte) error {
 	return nil
 }
 
+const errUntagged failure = "ERR ENCODED VALUES is for a tagged connection"
+
+// ENCODED VALUES reads query, by which the Go client sends so many GETs and MGETs of one group together.
+// Their keys may be of several slots, so the connection must be one that keeps no order.
+func encodedValues(c *conn, args [][]byte) error {
+	if !c.IsTagged() {
+		return errUntagged
+	}
+	q := command.Query(args[3])
+	g, keys, err := syntax.GroupOfValues(q, c.server.Groups)
+	if err != nil {
+		return err
+	}
+	reads, err := parseBelow(args[2], int64(keys)+1)
+	if err != nil || reads == 0 {
+		return syntax.ErrNotInteger
+	}
+	if err := c.needNode(); err != nil {
+		return err
+	}
+	c.start(c.NewJoinedRead(g, q, keys, int(reads), encodedItemsForm))
+	return nil
+}
+
 // startEncodedSurvey starts one group's part of a SCAN or a DBSIZE.
 func (c *conn) startEncodedSurvey(g cluster.GroupID, q command.Query) error {
 	room := 0

@@ -3,6 +3,7 @@ package api
 import (
 	"fmt"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -72,5 +73,35 @@ func TestADelayedSampleOfAProxysClockLengthensNoLease(t *testing.T) {
 	}
 	if got := clock.leaseUntil(ahead).Sent + lease.Bound; got != 0 {
 		t.Errorf("the lease ends %v late", got)
+	}
+}
+
+func TestABundleOfReadsIsCheckedAsTheyWouldBe(t *testing.T) {
+	c := start(t).dial()
+	values := command.NewQuery(nil, command.Values)
+	groupOf := func(key string) cluster.GroupID {
+		return cluster.GroupOf(cluster.Slot([]byte(key)), len(testMap().Groups))
+	}
+	sameGroup, otherGroup := "b", "b"
+	for groupOf(sameGroup) != groupOf("a") {
+		sameGroup += "b"
+	}
+	for groupOf(otherGroup) == groupOf("a") {
+		otherGroup += "b"
+	}
+	query := func(second string) string { return string(values.With([]byte("a")).With([]byte(second))) }
+	c.expectWords("-ERR … tagged connection", "ENCODED", "VALUES", "2", query(sameGroup))
+	c.do("HELLO 3")
+	c.expect("CLIENT TAGGED", "OK")
+	for i, bad := range []struct{ reads, query, code string }{
+		{"2", query(otherGroup), "CROSSSLOT"},
+		{"3", query(sameGroup), "ERR"},
+		{"0", query(sameGroup), "ERR"},
+		{"2", query(strings.Repeat("k", command.MaxKey+1)), "ERR"},
+		{"1", string(values), "ERR"},
+		{"1", "", "ERR"},
+		{"1", string(command.NewScan(nil, 0, 1)), "ERR"},
+	} {
+		c.expectWords(fmt.Sprintf("[%d -%s …", i+1, bad.code), "ENCODED", "VALUES", bad.reads, bad.query)
 	}
 }
