@@ -36,6 +36,8 @@ var plainWrites = []string{
 	"zadd K2 1 a", "zincrby K2 1 a", "zrem K2 a; del K", "zpopmin K2; del K", "zpopmax K2; del K", "zmpop 1 K2 min; del K",
 	"zremrangebyrank K2 0 1; del K", "zremrangebyscore K2 0 1; del K", "zremrangebylex K2 - +; del K",
 	"zrangestore K K2 0 1", "zunionstore K 1 K2", "zinterstore K 1 K2", "zdiffstore K 1 K2",
+	"sadd K2 a", "srem K2 a; del K", "spop K2; del K", "smove K2 K a; del K", "sunionstore K K2", "sinterstore K K2", "sdiffstore K K2",
+	"setbit K 9 1", "bitop not K K", "bitfield K incrby u8 0 1",
 	"holdbest K ann 1 px 9000000 2-2",
 	"xadd K2 * a 1", "xgroup create K2 g 0 mkstream", "xdel K2 1; del K", "xtrim K2 maxlen 0; del K", "xsetid K2 1; del K", "xack K2 g 1; del K",
 	"xreadgroup group g c streams K2 >; del K", "xclaim K2 g c 0 1; del K", "xautoclaim K2 g c 0 0; del K",

@@ -11,7 +11,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/value"
 )
 
-// This file has the unions, intersections and differences of sorted sets.
+// This file has the unions, intersections and differences of sorted sets. A member of a set has the score 1 in them.
 
 func init() {
 	for name, op := range map[string]setOperation{"zunion": union, "zinter": intersection, "zdiff": difference} {
@@ -53,7 +53,12 @@ func orZero(score float64) float64 {
 	return score
 }
 
-func (w weighted) score(m Member) float64 { return orZero(scoreOf(m) * w.weight) }
+func (w weighted) score(m Member) float64 {
+	if w.of == effect.Set {
+		return w.weight
+	}
+	return orZero(scoreOf(m) * w.weight)
+}
 
 func sumOfScores(a, b float64) float64 { return orZero(a + b) }
 
@@ -73,6 +78,9 @@ func combine(form combination) function {
 		for _, key := range words[1 : 1+n] {
 			input, ok := t.Open(key, effect.SortedSet)
 			if !ok {
+				input, ok = t.Open(key, effect.Set)
+			}
+			if !ok {
 				return value.Of(value.WrongType)
 			}
 			c.inputs = append(c.inputs, weighted{input, 1})
@@ -86,7 +94,7 @@ func combine(form combination) function {
 		}
 		slices.SortFunc(members, func(a, b Member) int { return cmp.Or(cmp.Compare(a.Order, b.Order), bytes.Compare(a.Name, b.Name)) })
 		if c.stores {
-			return t.storeSorted(args[1], slices.Values(members))
+			return t.store(args[1], effect.SortedSet, slices.Values(members))
 		}
 		return t.listSorted(slices.Values(members), c.withScores)
 	}

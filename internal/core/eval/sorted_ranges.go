@@ -193,7 +193,7 @@ func zrange(form rangeForm) function {
 			s.from, s.to = c.Len()-s.to, c.Len()-s.from
 		}
 		if f.stores {
-			return t.storeSorted(args[1], s.of(c))
+			return t.store(args[1], effect.SortedSet, s.of(c))
 		}
 		return t.listSorted(s.of(c), f.withScores)
 	}
@@ -206,11 +206,11 @@ func (t *Tx) listSorted(members iter.Seq[Member], withScores bool) value.Value {
 	return t.list(value.Array, members, showName)
 }
 
-// storeSorted replaces key by a sorted set of the members, and returns their number. It has won even if that is 0.
-func (t *Tx) storeSorted(key []byte, members iter.Seq[Member]) value.Value {
+// store replaces key by a sorted set of the members, and returns their number. It has won even if that is 0.
+func (t *Tx) store(key []byte, of effect.Type, members iter.Seq[Member]) value.Value {
 	all := slices.Collect(members)
 	if t.mayChange(len(all)) {
-		c := t.Replace(key, effect.SortedSet)
+		c := t.Replace(key, of)
 		for i := 0; i < len(all) && !t.stopped(); i++ {
 			c.Put(all[i])
 		}

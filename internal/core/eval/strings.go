@@ -170,14 +170,19 @@ func setRange(t *Tx, args [][]byte) value.Value {
 	case offset > int64(command.MaxValue-len(part)):
 		return value.Of(value.TooLarge)
 	}
-	size := max(len(k.Value), int(offset)+len(part))
+	return value.Int(int64(t.patch(args[1], k, int(offset), part)))
+}
+
+// patch writes part into the string k, and returns its new size, which must be within the limit. It does not copy key or part.
+func (t *Tx) patch(key []byte, k kv.Key, offset int, part []byte) (size int) {
+	size = max(len(k.Value), offset+len(part))
 	if len(k.Value) > maxRewritten {
-		t.add(effect.Effect{Kind: effect.Patch, Key: args[1], Offset: uint32(offset), Value: part})
-		return value.Int(int64(size))
+		t.add(effect.Effect{Kind: effect.Patch, Key: key, Offset: uint32(offset), Value: part})
+		return size
 	}
 	changed := make([]byte, size)
 	copy(changed, k.Value)
 	copy(changed[offset:], part)
-	t.Put(args[1], kv.Key{Value: changed, Deadline: k.Deadline})
-	return value.Int(int64(size))
+	t.Put(key, kv.Key{Value: changed, Deadline: k.Deadline})
+	return size
 }

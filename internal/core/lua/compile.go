@@ -160,6 +160,9 @@ func (c *compiler) identifier(e *ast.IdentExpr) expression {
 		return constant(globals[name])
 	}
 	return func(f *frame) any {
+		if name == "struct" && f.withStruct {
+			return structLibrary
+		}
 		f.fail("Script attempted to access nonexistent global variable '%.64s'", name)
 		return nil
 	}

@@ -37,6 +37,8 @@ type Script struct {
 
 	// Unrevised keeps the differences from Redis that scripts had below level 10, since a log may hold such a script.
 	Unrevised bool
+	// WithStruct gives it the library struct, which scripts have from level 11.
+	WithStruct bool
 }
 
 // A thread is the state of one run.
@@ -46,6 +48,7 @@ type thread struct {
 	keys, args *table
 	random     uint64
 	unrevised  bool
+	withStruct bool
 	line       int
 	depth      int      // of calls
 	words      [][]byte // of the last command
@@ -54,7 +57,7 @@ type thread struct {
 
 // Run runs s, and returns its reply or an error. The caller must drop the effects of a script that fails.
 func Run(s Script, host Host, budget *Budget) (reply value.Value) {
-	t := &thread{Budget: budget, host: host, random: s.Seed, unrevised: s.Unrevised}
+	t := &thread{Budget: budget, host: host, random: s.Seed, unrevised: s.Unrevised, withStruct: s.WithStruct}
 	defer func() {
 		if cause := recover(); cause != nil {
 			reply = t.failure(cause)

@@ -25,7 +25,7 @@ func runAs(source string, unrevised bool) (reply string, steps int) {
 	watchdog := time.AfterFunc(20*time.Second, func() { panic(fmt.Sprintf("this script does not end: %.200s", source)) })
 	defer watchdog.Stop()
 	var b Budget
-	v := Run(Script{Source: []byte(source), Keys: [][]byte{[]byte("k")}, Args: [][]byte{[]byte("a")}, Unrevised: unrevised}, echo{}, &b)
+	v := Run(Script{Source: []byte(source), Keys: [][]byte{[]byte("k")}, Args: [][]byte{[]byte("a")}, Unrevised: unrevised, WithStruct: !unrevised}, echo{}, &b)
 	return show(v), b.Steps()
 }
 
@@ -158,6 +158,10 @@ var runaways = map[string][2]string{
 	"json doubling": {"local t = {} for i = 1, 60 do t = {t, t} end cjson.encode(t)", ""},
 	"json depth":    {"cjson.decode(string.rep('[', 1e6))", "nested"},
 	"json numbers":  {"cjson.decode('[' .. string.rep('1,', 4e5))", "steps"},
+	"struct format": {"local f = string.rep('i32', 1e4)" + forever + "struct.size(f) end", "steps"},
+	"struct pack":   {large + "struct.pack('ssssssssss', s, s, s, s, s, s, s, s, s, s)", "allocated"},
+	"struct search": {large + forever + "pcall(struct.unpack, 's', s) end", "steps"},
+	"struct values": {large + "struct.unpack(s:sub(1, 9000):gsub('a', 'b') .. '', s)", "too many"},
 	"sha1":          {large + forever + "redis.sha1hex(s) end", "steps"},
 	"effects":       {large + forever + "redis.call('x', s) end", "wrote"},
 	"reply":         {large + "return {s, s, s, s, s}", "reply"},

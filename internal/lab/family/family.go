@@ -17,11 +17,11 @@ type Family struct {
 	Type string // as TYPE gives it
 
 	// Forms are commands that the model knows, and OddForms further ones, such as mistakes, that only Valkey judges. A word
-	// in lower case is "key", "other", "apart", "lifetime", or else one of Words, which stands for a drawn word. A form may be repeated to make it likelier.
+	// in lower case is "key", "other", "alike", "apart", "lifetime", or else one of Words, which stands for a drawn word. A form may be repeated to make it likelier.
 	Forms, OddForms []string
 	Words           map[string]func(*rand.Rand) []string
 
-	// TimedForms are Forms whose effects depend on a clock, so that Valkey cannot judge them.
+	// TimedForms are Forms whose effects depend on a clock or on chance, so that Valkey cannot judge them.
 	TimedForms []string
 
 	Dump     string // the form that reads all of a key
@@ -38,7 +38,7 @@ type Command struct {
 }
 
 // All has every family.
-var All = []*Family{keys, hashes, sortedSets, streams}
+var All = []*Family{keys, hashes, sortedSets, streams, sets, bitmaps}
 
 // Lookup returns the command with that name, in upper case. Its Run is nil if there is none.
 func Lookup(name string) Command {
@@ -86,6 +86,7 @@ func (g Generator) Command() []string {
 
 // Expand fills in a form of f, whose first key is given.
 func (g Generator) Expand(f *Family, form, key string) (args []string) {
+	kind := max(slices.Index(g.Keys, key), 0) % (len(All) - 1)
 	for word := range strings.FieldsSeq(form) {
 		switch draw := f.Words[word]; {
 		case word == "key":
@@ -95,6 +96,8 @@ func (g Generator) Expand(f *Family, form, key string) (args []string) {
 		case word == "other": // than the key before it
 			others := slices.DeleteFunc(slices.Clone(g.Keys), func(k string) bool { return k == args[len(args)-1] })
 			args = append(args, oneOf(g.Rand, others...))
+		case word == "alike": // a key that mostly has the type of the first
+			args = append(args, g.Keys[(kind+g.IntN(2)*(len(All)-1))%len(g.Keys)])
 		case word == "lifetime":
 			args = append(args, fmt.Sprint(oneOf(g.Rand, g.Lifetimes...)))
 		case draw != nil:

@@ -18,7 +18,7 @@ type Model struct {
 	Deadline func(lifetime int64) (soonest, latest int64)
 }
 
-// A Key is a collection, or a string, which has no members. Its Members are never modified once it is in a Model.
+// A Key is a collection, or a string. Its Members are never modified once it is in a Model.
 type Key struct {
 	Type            string
 	Members         map[string]string // by name: a field's value, or a score
@@ -136,7 +136,7 @@ var keys = &Family{
 			return exactly(flag(ok))
 		}},
 		"SET": {Run: func(m *Model, args []string) Want {
-			m.Keys[args[1]] = Key{Type: "string"}
+			m.Keys[args[1]] = stringOf(args[2])
 			return exactly(okay)
 		}},
 		"TYPE": {Reads: true, Run: func(m *Model, args []string) Want {

@@ -279,7 +279,7 @@ var combining = Command{Reads: true, Run: combine}
 func combine(m *Model, args []string) Want {
 	op, stores := strings.CutSuffix(strings.TrimSuffix(args[0], "CARD"), "STORE")
 	keys := option(args, "2")[:2]
-	if !m.allAre("zset", keys) {
+	if !m.allAre("zset", slices.DeleteFunc(slices.Clone(keys), func(key string) bool { return isSet(m.Keys[key]) })) {
 		return failure("WRONGTYPE")
 	}
 	first, second := m.Keys[keys[0]].Members, m.Keys[keys[1]].Members

@@ -120,6 +120,8 @@ func (h Head) Won() bool {
 		return h.Misleads
 	case Integer:
 		return h.N != 0 || h.ZeroWon
+	case Set: // of the members that it took
+		return h.N != 0
 	}
 	return !h.Failed() && !h.Misleads
 }
