@@ -25,7 +25,7 @@ var bitmaps = &Family{
 	Words: map[string]func(*rand.Rand) []string{
 		"offset": bitOffset, "bit": among("0", "1"), "place": among("0", "1", "3", "9", "70", "400", "-1", "-2", "-20", "-9000"), "unit": among("BIT", "BYTE"),
 		"operation": among("AND", "OR", "XOR"), "rule": overflowRule, "type": fieldType, "n": fieldNumber,
-		"steps": several(among("OVERFLOW"), overflowRule, among("SET", "INCRBY"), fieldType, bitOffset, fieldNumber),
+		"steps": several(among("OVERFLOW"), overflowRule, among("SET", "INCRBY"), wideType, bitOffset, fieldNumber),
 		"odd":   among("-1", "2", "X", "", "4294967296", "9223372036854775807", "-9223372036854775807"), "oddType": among("u64", "i65", "i0", "x8", "", "u", "i08"),
 	},
 	Dump: "GET key",
@@ -66,7 +66,8 @@ var bitmaps = &Family{
 
 var (
 	overflowRule = among("WRAP", "SAT", "FAIL")
-	fieldType    = among("u1", "u4", "u8", "i1", "i5", "i16", "u63", "i63", "i64")
+	fieldType    = among("u1", "u4", "u8", "i1", "i5", "i16", "u53", "i53") // a script rounds wider ones, so only Valkey judges those
+	wideType     = among("u1", "u8", "i1", "i5", "u63", "i63", "i64", "i64")
 	fieldNumber  = among("0", "1", "-1", "7", "-100", "300", "4611686018427387904", "-4611686018427387904", "9223372036854775807")
 )
 
