@@ -47,6 +47,8 @@ The faults are %v.`, chaos.Faults()),
 			}
 			if expect == nil && cfg.Seats {
 				cfg.Check.Expect = []check.Check{check.Seats}
+			} else if expect == nil && cfg.Collections {
+				cfg.Check.Expect = []check.Check{check.Collections}
 			} else if expect == nil && cfg.Faults == nil {
 				cfg.Check.Expect = check.All()
 				if cfg.Cluster.Nodes == 5 {
@@ -75,6 +77,7 @@ The faults are %v.`, chaos.Faults()),
 		},
 	}
 	f := cmd.Flags()
+	f.BoolVar(&cfg.Collections, "collections", false, "in place of the usual load, use every type of collection")
 	f.BoolVar(&cfg.Seats, "seats", false, "in place of the usual load, use rows of seats, and holds that read first")
 	f.StringVar(&cfg.Cluster.Dir, "dir", "", "empty folder for the cluster and the history (default: a temporary one)")
 	f.IntVar(&cfg.Cluster.Nodes, "nodes", 6, "nodes; with only five, no replica is moved")

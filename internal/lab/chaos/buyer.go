@@ -30,6 +30,9 @@ func (b *buyer) next() (args []string, write bool) {
 	if b.IntN(5) < 2 {
 		return b.section.write(b), true
 	}
+	if b.section.collections {
+		return history.Collections(true, b.drawOnCollections(true)), false
+	}
 	if b.section.rows {
 		return b.tag.readRows(b.oneOf("SEATMAP", "SEATSLEFT")), false
 	}
@@ -141,7 +144,7 @@ func (b *buyer) seen(i int) string {
 
 // learn remembers the seats that a read showed.
 func (b *buyer) learn(args []string, result []history.Item) {
-	if b.section.rows {
+	if b.section.rows || b.section.collections {
 		return
 	}
 	for i, key := range args[1:] {

@@ -48,6 +48,8 @@ type Config struct {
 	Seats   bool // all buyers use rows of seats, and holds that read first
 	Archive bool // keep one, and end by restoring it; see [archiveCheck]
 
+	Collections bool // all buyers use those, with the commands of package family
+
 	UpgradeFrom string // an earlier release's binary to begin with; the faults then come twice, see [run.upgrade]
 }
 
@@ -80,6 +82,9 @@ func Run(ctx context.Context, cfg Config) (*Result, error) {
 	}
 	if cfg.Seats && cfg.UpgradeFrom != "" {
 		return nil, errors.New("an earlier release may have no rows of seats; ask for those or for an upgrade")
+	}
+	if cfg.Collections && (cfg.Seats || cfg.UpgradeFrom != "") {
+		return nil, errors.New("collections replace the usual load, and an earlier release may have none; ask for them without seats or an upgrade")
 	}
 	deck, err := deckOf(cfg.Faults, cfg.Cluster.Nodes > replicas)
 	if err != nil {

@@ -127,6 +127,8 @@ func commandsOf(op *history.Op) [][]string {
 	case "MULTI":
 		last.Args = []string{"EXEC"}
 		return slices.Concat([][]string{{"MULTI"}}, history.Queued(op.Args[1:]), [][]string{wire(&last)})
+	case history.CollectionRead, history.CollectionWrite:
+		last.Args = collectionWords(op.Args)
 	case "EVAL":
 		last.Args = append([]string{"EVAL", callInTurn, "1", keyOf(op.Args)}, op.Args[1:]...)
 	}
@@ -214,7 +216,11 @@ func interpret(op *history.Op, reply any) {
 		reply = field[any](reply, 0)
 	}
 	var ok bool
-	if err, isError := reply.(error); isError && !strings.Contains(err.Error(), "not an integer") {
+	items := items
+	if isWhole(op) {
+		items = wholeReply
+	}
+	if err, isError := reply.(error); isError && !strings.Contains(err.Error(), "not an integer") && !(isWhole(op) && isCollectionReply(err)) {
 		word, _, _ := strings.Cut(err.Error(), " ")
 		op.Answer, ok = namedErrors[word]
 		if !ok {

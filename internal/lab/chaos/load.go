@@ -62,6 +62,8 @@ func startLoad(ctx context.Context, r *run) (*load, error) {
 	styles := styles
 	if r.Seats {
 		styles = rowStyles
+	} else if r.Collections {
+		styles = collectionStyles
 	}
 	sections := max(len(styles), int(float64(r.Rate)*beat.Seconds()/opsPerBeat+1))
 	for i := range sections {
@@ -82,7 +84,7 @@ func startLoad(ctx context.Context, r *run) (*load, error) {
 // work acts once a beat until the load stops.
 func (b *buyer) work(due time.Time) {
 	act := (&libraryBuyer{b, b.libraries[b.number%len(b.libraries)]}).act
-	if b.number < rawBuyers {
+	if b.number < rawBuyers || b.section.collections {
 		raw := newRawBuyer(b)
 		defer closeAll(raw.conns)
 		act = raw.act
@@ -112,6 +114,9 @@ func (l *load) record(op *history.Op) {
 	}
 	if op.Answer == history.Served && op.Args[0] == "SEATMAP" {
 		recorded.Result = history.Bits([]byte(op.Result[0].Text))
+	}
+	if isWhole(op) {
+		recorded.Args, recorded.Result = op.Args, op.Result
 	}
 	l.history.Record(&recorded)
 	l.answers[op.Answer].Add(1)
@@ -164,6 +169,9 @@ func (l *load) readBack(ctx context.Context) error {
 				}
 				if s.rows {
 					ops = append(ops, &history.Op{Args: t.readRows("SEATMAP")})
+				}
+				if s.collections {
+					ops = t.readCollections()
 				}
 				for _, op := range ops {
 					op.Final = true

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/client"
+	"github.com/tallyhoe/verdict/internal/lab/family"
 	"github.com/tallyhoe/verdict/internal/lab/history"
 	"github.com/tallyhoe/verdict/internal/sys/sleep"
 )
@@ -145,6 +146,9 @@ func (r *rawBuyer) followUp(of *history.Op, fence uint64) *history.Op {
 }
 
 func keyOf(args []string) string {
+	if history.OnCollections(args[0]) {
+		return family.KeyOf(args)
+	}
 	if history.HasParts(args[0]) {
 		args = args[1:]
 	}

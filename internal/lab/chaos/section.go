@@ -30,6 +30,8 @@ type style struct {
 	plain bool // some writes go without REQ, and so have no position
 	pool  bool // it has one
 	rows  bool // its seats are numbered
+
+	collections bool // it has those of package family, and no seats
 }
 
 var styles = []style{

@@ -8,6 +8,7 @@ package family
 import (
 	"fmt"
 	"math/rand/v2"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -25,6 +26,7 @@ type Family struct {
 	TimedForms []string
 
 	Dump     string // the form that reads all of a key
+	Contents string // one that the model knows, if it does not know that
 	Commands map[string]Command
 }
 
@@ -67,6 +69,11 @@ func KeysWith(tag string) (keys []string) {
 	}
 	return keys
 }
+
+var keyForm = regexp.MustCompile(`}c\d+(-apart)?$`)
+
+// IsKey reports whether a Generator can have drawn key.
+func IsKey(key string) bool { return keyForm.MatchString(key) }
 
 // Command draws one. Each key mostly gets the commands of one type, so that collections can grow.
 func (g Generator) Command() []string {

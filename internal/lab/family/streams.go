@@ -65,6 +65,7 @@ var streams = &Family{
 		"odd": among("0", "0-0", "-1", "X", "1-", "1-2-3", "1-2-*", "(0-0", "(-", "-", "18446744073709551616", "(18446744073709551615-18446744073709551615"),
 	},
 	Dump:     "XINFO STREAM key FULL COUNT 0",
+	Contents: "XRANGE key - +",
 	Commands: streamCommands,
 }
 
