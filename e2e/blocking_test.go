@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -86,6 +88,26 @@ func TestBlockingReads(t *testing.T) {
 			for range 2 {
 				dial(t, addr).expect("[["+s+" [[2-0 [a b]]]]]", once...)
 			}
+			began := time.Now()
+			dial(t, addr).expect(nil, append([]any{"ONCE", newID()}, inGroup("new", 200)...)...)
+			if time.Since(began) < 200*time.Millisecond {
+				t.Error("a new consumer with an ID has not waited")
+			}
+
+			// The manual's example, on keys of this test's own
+			manual, err := os.ReadFile("../docs/protocol.md")
+			must(t, err)
+			_, section, _ := strings.Cut(string(manual), "### Streams\n\n")
+			example, _, _ := strings.Cut(strings.ReplaceAll(section, "show7", name), "\n\n")
+			var replies []any
+			for line := range strings.Lines(example) {
+				reader.sendWords(strings.Fields(line))
+				must(t, reader.flush())
+				reply, err := reader.receive()
+				must(t, err)
+				replies = append(replies, reply)
+			}
+			same(t, fmt.Sprint(replies), fmt.Sprintf("[OK %s [[{%s}:orders [[%[1]s [seat A12 buyer ann]]]]] [1 %[1]s %[1]s [[worker1 1]]]]", replies[1], name))
 		})
 	}
 }

@@ -192,7 +192,7 @@ func (p *Pipeline) resume(k *Call) {
 		r.Query, w.Probe = w.Fix(r.Query, reply), nil
 		r.Query.SetLimit(k.Reserve)
 		p.act(k)
-	case w.IsEmpty(reply):
+	case w.IsEmpty(reply), w.named && w.CanWait != nil && w.CanWait(reply):
 		w.empty = reply.Append(w.empty[:0])
 		p.park(k, false)
 	default:

@@ -16,7 +16,7 @@ func init() {
 	define("xread", readStreams(false, readAfter))
 	define("xreadgroup", readStreams(true, readInGroup))
 	defineRow(syntax.LastIDs, lastIDs)
-	defineRow(syntax.WouldDeliver, readStreams(true, wouldDeliver))
+	defineRow(syntax.WouldDeliver, wouldDeliver)
 }
 
 // A consumer reads on from where it stopped. So it gets at most this much at once, and not an error that a backlog would make last.
@@ -173,11 +173,19 @@ func (g *consumerGroup) deliverAgain(r *syntax.StreamRead, c consumer, after ent
 	}
 }
 
-func wouldDeliver(r *syntax.StreamRead, s *stream, after entryID, _ *portion) bool {
-	g := s.group(r.Group)
-	_, known := g.consumer(r.Consumer)
-	_, hasNew := firstOf(s.after(g.delivered))
-	return hasNew || !known || after != maxEntryID
+func wouldDeliver(t *Tx, args [][]byte) value.Value {
+	allKnown := true
+	reply := readStreams(true, func(r *syntax.StreamRead, s *stream, after entryID, _ *portion) bool {
+		g := s.group(r.Group)
+		_, known := g.consumer(r.Consumer)
+		_, hasNew := firstOf(s.after(g.delivered))
+		allKnown = allKnown && known
+		return hasNew || after != maxEntryID
+	})(t, args)
+	if reply.Kind == value.NilArray && !allKnown {
+		return value.Int(0)
+	}
+	return reply
 }
 
 func lastIDs(t *Tx, args [][]byte) value.Value {

@@ -5,7 +5,7 @@ var waitBugs = []bug{
 	{"the next in line is not roused", "front/lines.go", []string{`case wasFirst && s.line.name != "":`, "case wasFirst && false:"}},
 	{"a lookout skips what it could not follow", "front/lines.go", []string{"followed && l.cursor == feed.Now ||", ""}},
 	{"$ is fixed again after a wait", "front/waiter.go", []string{"r.Query, w.Probe = w.Fix(r.Query, reply), nil", "r.Query = w.Fix(w.first.Query, reply)"}},
-	{"a waiter looks by writing", "front/waiter.go", []string{"case w.IsEmpty(reply):\n", "case false:\n"}},
+	{"a waiter looks by writing", "front/waiter.go", []string{"case w.IsEmpty(reply), w.named", "case w.named"}},
 	{"a write with an ID is called empty without the log", "front/waiter.go", []string{"if k.waiter.named {", "if k.waiter.named = false; false {"}},
 	{"a waiter takes an entry for a client that has gone", "front/waiter.go", []string{"if !there {", "if !there && false {", "w.interrupted || ending ||", "ending && false ||"}},
 }

@@ -16,6 +16,10 @@ type Block struct {
 	Probe command.Query
 	Fix   func(q command.Query, probed value.Value) command.Query
 
+	// CanWait tells by a write's probe that it would change something, and still give an empty reply.
+	// A write with an ID then goes on waiting, since it can run only once.
+	CanWait func(probed value.Value) bool
+
 	// Line is set if the command takes what it finds. Of those that wait on one key in the same line, a change wakes only the first.
 	Line string
 }

@@ -31,13 +31,13 @@ var streamCommands = since(cluster.CollectionLevel, []*Command{
 
 var afterSubcommand = KeyRange{First: 2, Last: 2, Step: 1}
 
-// The probes of the blocking reads. No words give them, and each takes the arguments of its command.
+// The probes of the blocking reads. No words give them, and each has the name and the arguments of its command.
 var (
 	// LastIDs gives the last ID of each stream of an XREAD.
-	LastIDs = &Command{Name: "last ids", Number: 213, Arity: -4, Keys: Movable, FindKeys: streamKeys(false), Reads: true, Level: cluster.CollectionLevel}
+	LastIDs = &Command{Name: "xread", Number: 213, Arity: -4, Keys: Movable, FindKeys: streamKeys(false), Reads: true, Level: cluster.CollectionLevel}
 
-	// WouldDeliver is a null if an XREADGROUP would give one, and create no consumer.
-	WouldDeliver = &Command{Name: "would deliver", Number: 214, Arity: -7, Keys: Movable, FindKeys: streamKeys(true), Reads: true, Level: cluster.CollectionLevel}
+	// WouldDeliver is a null if an XREADGROUP would give one, or 0 if it would also create its consumer.
+	WouldDeliver = &Command{Name: "xreadgroup", Number: 214, Arity: -7, Keys: Movable, FindKeys: streamKeys(true), Reads: true, Level: cluster.CollectionLevel}
 )
 
 // A StreamRead is the arguments of XREAD or XREADGROUP.
@@ -123,7 +123,7 @@ func groupBlock(args [][]byte) *Block {
 		return nil
 	}
 	probe, _ := WouldDeliver.Query(nil, args)
-	return &Block{Millis: r.block, IsEmpty: isNull, Probe: probe, Line: "group " + string(r.Group)}
+	return &Block{Millis: r.block, IsEmpty: isNull, Probe: probe, CanWait: func(v value.Value) bool { return v.Kind == value.Integer }, Line: "group " + string(r.Group)}
 }
 
 func readBlock(args [][]byte) *Block {
