@@ -82,6 +82,9 @@ func (p *Pipeline) AwaitWaiters() {
 	}
 }
 
+// Waiters returns how many of the calls may block.
+func (p *Pipeline) Waiters() int { return len(p.waiters) }
+
 // InterruptWaiters ends the waits that have begun, as if their time were up.
 func (p *Pipeline) InterruptWaiters() {
 	for _, k := range p.waiters {
