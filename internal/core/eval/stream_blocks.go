@@ -2,7 +2,6 @@ package eval
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"iter"
 	"math"
@@ -25,9 +24,6 @@ type entryID struct{ ms, seq uint64 }
 
 var maxEntryID = entryID{math.MaxUint64, math.MaxUint64}
 
-func (a entryID) compare(b entryID) int {
-	return cmp.Or(cmp.Compare(a.ms, b.ms), cmp.Compare(a.seq, b.seq))
-}
 func (a entryID) before(b entryID) bool { return a.ms < b.ms || a.ms == b.ms && a.seq < b.seq }
 
 // next wraps around after maxEntryID, and previous before the zero ID.
