@@ -94,7 +94,7 @@ func TestImportFromARedisCluster(t *testing.T) {
 
 	// A slot that moves to a master which has been read would be missed.
 	pages := 0
-	err = scanURL(t, url(0), func([]redisimport.Key, []redisimport.Finding) error {
+	err = scanURL(t, url(0), func(redisimport.Page) error {
 		pages++
 		if pages == 1 {
 			beginMove(1, 2)()

@@ -36,8 +36,8 @@ func scanURL(t *testing.T, url string, visit redisimport.Visit) error {
 // scanRedis counts the different keys that an import would copy. It calls afterPage after each page.
 func scanRedis(t *testing.T, addr string, afterPage func(n int)) (int, error) {
 	seen, pages := map[string]bool{}, 0
-	err := scanURL(t, "redis://"+addr, func(keys []redisimport.Key, _ []redisimport.Finding) error {
-		for _, key := range keys {
+	err := scanURL(t, "redis://"+addr, func(p redisimport.Page) error {
+		for _, key := range p.Strings {
 			seen[key.Name] = true
 		}
 		pages++

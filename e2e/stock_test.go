@@ -129,7 +129,7 @@ func goRedis(t *testing.T, addr string, clustered bool) {
 
 func rueidisClient(t *testing.T, addr string, clustered bool) {
 	ctx := bounded(t)
-	c, err := rueidis.NewClient(rueidis.ClientOption{InitAddress: []string{addr}, ForceSingleClient: !clustered, DisableCache: true})
+	c, err := rueidis.NewClient(rueidis.ClientOption{InitAddress: []string{addr}, ForceSingleClient: !clustered})
 	must(t, err)
 	defer c.Close()
 	same(t, c.Mode() == rueidis.ClientModeCluster, clustered)
@@ -147,6 +147,13 @@ func rueidisClient(t *testing.T, addr string, clustered bool) {
 		must(t, err)
 		same(t, []any{rueidis.IsRedisNil(replies[1].Error()), verdict.([]any)[0], value}, "[true committed sold]")
 	}
+	key := seatKey(t, 0)
+	for range 2 { // the second would come from its cache
+		if err := c.DoCache(ctx, c.B().Get().Key(key).Cache(), time.Hour).Error(); err != rueidis.ErrDoCacheAborted {
+			t.Fatalf("a read for the cache ended with %v", err)
+		}
+	}
+	must(t, c.Do(ctx, c.B().Get().Key(key).Build()).Error())
 }
 
 // scriptArgs are what the scripts in testdata take: host, port, mode, a prefix for keys, and a request ID.

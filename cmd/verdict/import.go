@@ -20,8 +20,9 @@ import (
 func init() {
 	cmd := &cobra.Command{
 		Use:   "import {URL | --rdb FILE}",
-		Short: "Copy the strings of a Redis server, cluster or RDB file",
-		Long: `Copy every string of a Redis database, with its time to live, and then compare the two stores.
+		Short: "Copy the keys of a Redis server, cluster or RDB file",
+		Long: `Copy every string, hash, set, sorted set and stream of a Redis database, with its time to live,
+and then compare the two stores.
 Stop Redis's writers first. Redis and its file are only read.
 
 The exit status is 0 only if both stores agree, and Redis took no write meanwhile. Each key that

@@ -62,7 +62,8 @@ func expiry(ttl time.Duration) time.Time {
 // compareKeys looks up each key of Redis in Verdict.
 func (m *Import) compareKeys(ctx context.Context) error {
 	compared, began := 0, time.Now()
-	return m.From.Scan(ctx, func(keys []Key, _ []Finding) error {
+	return m.From.Scan(ctx, func(p Page) error {
+		keys := p.Strings
 		m.Progress(fmt.Sprint(compared, " keys of Redis compared"))
 		copies, err := fetchStrings(m.To, keys)
 		if err != nil {
@@ -79,8 +80,9 @@ func (m *Import) compareKeys(ctx context.Context) error {
 				m.Found(Finding{keys[i].Name, differs, reason})
 			}
 		}
-		compared, began = compared+len(keys), time.Now()
-		return nil
+		err = m.compareCollections(ctx, p.collections)
+		compared, began = compared+len(keys)+len(p.collections), time.Now()
+		return err
 	})
 }
 
@@ -116,7 +118,7 @@ func (m *Import) settleSurplus(ctx context.Context, listed []client.Change, bega
 		return err
 	}
 	if m.Surplus == DeleteSurplus {
-		deleted, err := m.write(ctx, keys, func(cmd *client.Command, key Key) { cmd.Del([]byte(key.Name)) })
+		deleted, err := m.write(ctx, keys, deleteKey)
 		m.Counts.Deleted += deleted
 		return err
 	}

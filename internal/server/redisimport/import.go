@@ -3,7 +3,7 @@
 // An import succeeds only if both stores agree, which it does not infer from its own writes. After
 // the copy it looks up each key of Redis in Verdict, and each key of Verdict in Redis. That takes
 // time, so it proves something only if Redis has stood still, which is checked last.
-// No step keeps more than a page of keys.
+// No step keeps more than a page of keys, a piece of each collection in it, and the IDs of their pending entries.
 package redisimport
 
 import (
@@ -66,7 +66,7 @@ type Import struct {
 	Surplus Surplus
 
 	Found    func(Finding)
-	Progress func(text string) // is called at each page
+	Progress func(text string) // is called at each page, and by any goroutine whose write waits for room
 
 	Counts Counts
 }
@@ -99,20 +99,23 @@ func (n Counts) disagreement() error {
 }
 
 func (m *Import) copyKeys(ctx context.Context) error {
-	return m.From.Scan(ctx, func(keys []Key, refused []Finding) error {
-		for _, f := range refused {
+	return m.From.Scan(ctx, func(p Page) error {
+		for _, f := range p.refused {
 			m.Counts.Refused++
 			m.Found(f)
 		}
 		m.Progress(fmt.Sprint(m.Counts.Copied, " keys copied"))
-		won, err := m.write(ctx, keys, func(cmd *client.Command, key Key) { writeString(cmd, key, m.Replace) })
+		won, err := m.write(ctx, p.Strings, func(cmd *client.Command, key Key) { writeString(cmd, key, m.Replace) })
 		m.Counts.Copied += won
-		if err == nil {
-			m.Counts.Present += len(keys) - won
+		if err != nil {
+			return err
 		}
-		return err
+		m.Counts.Present += len(p.Strings) - won
+		return m.copyCollections(ctx, p.collections)
 	})
 }
+
+func deleteKey(cmd *client.Command, key Key) { cmd.Del([]byte(key.Name)) }
 
 // write makes a write for each key, all at once, and counts those that have changed something.
 func (m *Import) write(ctx context.Context, keys []Key, encode func(*client.Command, Key)) (won int, err error) {

@@ -13,14 +13,8 @@ import (
 // pageKeys bounds the memory that one step takes, at 1 MiB for each key.
 const pageKeys = 200
 
-// A Visit takes a page of keys, and those that Verdict cannot hold. A key may come twice, as Redis's SCAN allows.
-type Visit func(keys []Key, refused []Finding) error
-
-// A reader adds keys of one type to p, but for those that have gone. It returns those that must be read again, since they were changing.
-type reader func(ctx context.Context, s *server, p *page, names []string) (again []string, err error)
-
-// readers has the types that can be imported, by the reply to TYPE.
-var readers = map[string]reader{"string": readStrings}
+// A Visit takes a page of keys. A key may come twice, as Redis's SCAN allows.
+type Visit func(Page) error
 
 func (s *server) scan(ctx context.Context, visit Visit) error {
 	for cursor, done := uint64(0), false; ; {
@@ -28,32 +22,35 @@ func (s *server) scan(ctx context.Context, visit Visit) error {
 			return err
 		}
 		names, next, err := s.Scan(ctx, cursor, "", pageKeys).Result()
-		var p page
+		slices.Sort(names)
+		names = slices.Compact(names) // two copies of one collection would share a draft
+		var p Page
 		for err == nil && len(names) > 0 {
 			names, err = p.read(ctx, s, names)
 		}
 		if err != nil {
 			return s.failed(err)
 		}
-		if err := visit(p.keys, p.refused); err != nil {
+		if err := visit(p); err != nil {
 			return err
 		}
 		cursor, done = next, next == 0
 	}
 }
 
-// A page is what has been read of one step of a scan.
-type page struct {
-	keys    []Key
-	refused []Finding
+// A Page is what has been read of one step of a scan.
+type Page struct {
+	Strings     []Key
+	collections []collection
+	refused     []Finding // Verdict cannot hold them
 }
 
-func (p *page) refuse(name, reason string) {
+func (p *Page) refuse(name, reason string) {
 	p.refused = append(p.refused, Finding{name, notCopied, reason})
 }
 
-// read passes each key to the reader of its type, and returns those that must be read again.
-func (p *page) read(ctx context.Context, s *server, names []string) (again []string, err error) {
+// read adds each key to p, and returns those that must be read again.
+func (p *Page) read(ctx context.Context, s *server, names []string) (again []string, err error) {
 	names = slices.DeleteFunc(names, p.refusesName)
 	pipe, kinds := s.Pipeline(), make([]*redis.StatusCmd, len(names))
 	for i, name := range names {
@@ -62,26 +59,21 @@ func (p *page) read(ctx context.Context, s *server, names []string) (again []str
 	if err := execute(ctx, pipe); err != nil {
 		return nil, err
 	}
-	byKind := map[string][]string{}
+	var strings []string
 	for i, name := range names {
 		switch kind := kinds[i].Val(); {
-		case readers[kind] != nil:
-			byKind[kind] = append(byKind[kind], name)
+		case kind == "string":
+			strings = append(strings, name)
+		case walkers[kind] != nil:
+			p.collections = append(p.collections, collection{name, kind, s})
 		case kind != "none":
 			p.refuse(name, "it is a "+kind)
 		}
 	}
-	for kind, names := range byKind {
-		changing, err := readers[kind](ctx, s, p, names)
-		if err != nil {
-			return nil, err
-		}
-		again = append(again, changing...)
-	}
-	return again, nil
+	return readStrings(ctx, s, p, strings)
 }
 
-func (p *page) refusesName(name string) bool {
+func (p *Page) refusesName(name string) bool {
 	switch {
 	case len(name) > command.MaxKey:
 		p.refuse(name, "the key is over 1 KiB")

@@ -19,8 +19,9 @@ import (
 // longestTTL is about the most that a Duration can hold.
 const longestTTL = 290 * 365 * 24 * time.Hour
 
-// readStrings is a [reader]. It asks for the lengths first, and then for at most batchBytes at a time.
-func readStrings(ctx context.Context, s *server, p *page, names []string) (again []string, err error) {
+// readStrings adds strings to p, but for those that have gone, and returns those that were changing.
+// It asks for the lengths first, and then for at most batchBytes at a time.
+func readStrings(ctx context.Context, s *server, p *Page, names []string) (again []string, err error) {
 	pipe, sizes := s.Pipeline(), make([]*redis.IntCmd, len(names))
 	for i, name := range names {
 		sizes[i] = pipe.StrLen(ctx, name)
@@ -56,7 +57,7 @@ func readStrings(ctx context.Context, s *server, p *page, names []string) (again
 }
 
 // readValues uses no MULTI, which a full Redis refuses. A value goes with a time to live if that is the same before and after it.
-func readValues(ctx context.Context, s *server, p *page, names []string) (changing []string, err error) {
+func readValues(ctx context.Context, s *server, p *Page, names []string) (changing []string, err error) {
 	type replies struct{ before, value, after *redis.Cmd }
 	pipe, asked, began := s.Pipeline(), make([]replies, len(names)), time.Now()
 	for i, name := range names {
@@ -78,9 +79,9 @@ func readValues(ctx context.Context, s *server, p *page, names []string) (changi
 		case !isText || len(value) > command.MaxValue || (left == lasting) != (before == lasting) || left > before || left < before-took:
 			changing = append(changing, name)
 		case left > longestTTL.Milliseconds():
-			p.refuse(name, "its time to live is over 290 years")
+			p.refuse(name, errLongTTL.Error())
 		default:
-			p.keys = append(p.keys, Key{name, value, expiry(time.Duration(max(left, 0)) * time.Millisecond)})
+			p.Strings = append(p.Strings, Key{name, value, expiry(time.Duration(max(left, 0)) * time.Millisecond)})
 		}
 	}
 	return changing, nil
@@ -93,10 +94,14 @@ func writeString(cmd *client.Command, key Key, replace bool) {
 		args = append(args, []byte("NX"))
 	}
 	if !key.Expires.IsZero() {
-		left := max(time.Until(key.Expires).Milliseconds(), 0) + 1
-		args = append(args, []byte("PX"), strconv.AppendInt(nil, left, 10))
+		args = append(args, []byte("PX"), millisUntil(key.Expires))
 	}
 	cmd.Raw("SET", []byte(key.Name), args...)
+}
+
+// millisUntil returns a time to live, rounded up.
+func millisUntil(expires time.Time) []byte {
+	return strconv.AppendInt(nil, max(time.Until(expires).Milliseconds(), 0)+1, 10)
 }
 
 // A fetched is what Verdict has under the name of a key.
