@@ -124,7 +124,7 @@ func TestCartsStayWholeWhileLeadersAreKilled(t *testing.T) {
 	}
 	for turn := range *cartKills {
 		progress()
-		leader, _ := roles(t, cluster, string(cartkeys.Lists[rand.N(16)]))
+		leader, _ := roles(t, cluster, []string{string(cartkeys.Lists[rand.N(16)]), fmt.Sprintf("{gig:%d}", rand.N(20))}[turn%2])
 		victims := []*local.Node{leader}
 		if turn == *cartKills/2 {
 			victims = cluster.Nodes()

@@ -40,7 +40,7 @@ func TestARepairNamesOrFinishesARefundThatIsPartlyLost(t *testing.T) {
 	o.run("backup", path)
 	o.Close()
 
-	o = operate(t, local.Config{Nodes: 1, Groups: 3, Backup: path})
+	o = operate(t, local.Config{Nodes: 1, Groups: 3, Regroup: true, Backup: path})
 	values := servedTogether(dial(t, o.Node("n1").Addr), reads)
 	for i, cart := range carts {
 		holds := strings.NewReplacer(cart.name, "<nil>", "[3 1 2]", "[3 1 0]") // which a part that is back at them may keep until they expire

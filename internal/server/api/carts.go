@@ -18,12 +18,18 @@ const cartRefund = "cart|refund"
 
 func cartSpec() *spec {
 	row := syntax.Cart
-	return &spec{name: row.Name, arity: -2, role: auth.Writer, subs: []*spec{
+	return &spec{name: row.Name, arity: -2, role: auth.Writer, keys: row.Keys, subs: []*spec{
 		{name: "cart|confirm", arity: -3, role: auth.Writer, keys: row.Keys, row: row, txn: row.Write},
 		{name: cartRefund, arity: 3, role: auth.Writer, keys: row.Keys, row: row, txn: row.Write},
-		{name: "cart|wait", arity: 4, role: auth.Reader, row: row, run: cartWait},
-		{name: "cart|data", arity: 3, role: auth.Reader, row: row, run: cartData},
+		{name: "cart|wait", arity: 4, role: auth.Reader, keys: row.Keys, row: row, run: cartWait},
+		{name: "cart|data", arity: 3, role: auth.Reader, keys: row.Keys, row: row, run: cartData},
 	}}
+}
+
+// keysOfCart is for COMMAND GETKEYS, by which cluster clients choose a node.
+func keysOfCart(args [][]byte) [][]byte {
+	name := string(args[2])
+	return [][]byte{[]byte(cart.ListOf(name).Record(name))}
 }
 
 func (c *conn) routeCart(word []byte) (name string, err error) {
