@@ -93,7 +93,7 @@ func (r *route) hosts(p *peer) bool { return (p.place != 0 || p.near) && p.node 
 // doubtHosts is for a group that has stalled. A host that answers the client, and serves other groups far sooner, may have
 // lost its way to this group's leader. It is taken to have failed, so its requests move once the leader has answered the client.
 func (g *Group[T]) doubtHosts(now Time) {
-	waited := now - max(g.pending.first.Started, g.progress)
+	waited := now - g.waitsSince(now)
 	if waited < g.timeout()/2 || !g.route.led() {
 		return
 	}

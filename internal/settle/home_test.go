@@ -163,3 +163,21 @@ func TestAGroupThatHasFinishedItsRequestsNeedsNoTick(t *testing.T) {
 		t.Error("no tick is due, so n1 would never be tried again")
 	}
 }
+
+func TestAnUntroubledGroupIsTickedOnlyWhenItMayHaveStalled(t *testing.T) {
+	for name, trouble := range map[string]func(*story){
+		"a follower knows of no leader": func(s *story) { s.Leader(s.now, 2, 3, 0) },
+		"a follower is silent":          func(s *story) { s.SetView(s.now, View{2: {Silent: true}}) },
+		"a request waits":               func(s *story) { s.allow(1, time.Second); s.submit('c', read) },
+	} {
+		s := newStory(t)
+		s.submit('a', read)
+		s.Served(s.now, s.ticket("n1 GET a"))
+		if s.submit('b', read); s.Due() != s.now+electionTimeout/2 {
+			t.Fatalf("a tick is due in %v", s.Due()-s.now)
+		}
+		if trouble(s); s.Due() > s.now+s.tickEvery() {
+			t.Errorf("%s, and no tick is due for %v", name, s.Due()-s.now)
+		}
+	}
+}

@@ -48,3 +48,20 @@ func TestASlowNodeIsPingedLittle(t *testing.T) {
 		t.Errorf("it is then silent after %v", took)
 	}
 }
+
+func TestABusyLeadersUsualRoundStartsNoSearch(t *testing.T) {
+	const round = electionTimeout * 3 / 4
+	s := newStory(t)
+	s.submit('a', read)
+	s.wait(round)
+	s.Served(s.now, s.ticket("n1 GET a"))
+	s.count("")
+
+	s.submit('b', read)
+	if s.wait(round); s.count("LOCATE") > 0 {
+		t.Error("it searched within the usual round")
+	}
+	if s.wait(electionTimeout - round + s.tickEvery()); s.count("LOCATE") == 0 {
+		t.Error("it has not searched after an election timeout")
+	}
+}
