@@ -53,6 +53,7 @@ then it comes back as a spare.`,
 	f.IntVar(&cfg.Nodes, "nodes", 5, "nodes")
 	f.IntVar(&cfg.Groups, "groups", 64, "consensus groups")
 	f.IntVar(&cfg.Replicas, "replicas", 5, "replicas of each group; the default shrinks to fit --nodes")
+	f.StringSliceVar(&cfg.Zones, "zones", nil, "`zones`, which are dealt to the nodes in turn")
 	f.IntVar(&cfg.BasePort, "base-port", 7400, "first of the ports used, three a node; 0 picks free ones")
 	// --secure gives a local cluster the TLS and roles of production, to try a client against (no gain was
 	// measured). It is off because the cluster is on loopback, and clients would need its files; it also takes

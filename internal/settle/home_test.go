@@ -168,7 +168,12 @@ func TestAnUntroubledGroupIsTickedOnlyWhenItMayHaveStalled(t *testing.T) {
 	for name, trouble := range map[string]func(*story){
 		"a follower knows of no leader": func(s *story) { s.Leader(s.now, 2, 3, 0) },
 		"a follower is silent":          func(s *story) { s.SetView(s.now, View{2: {Silent: true}}) },
-		"a request waits":               func(s *story) { s.allow(1, time.Second); s.submit('c', read) },
+		"a request waits": func(s *story) {
+			s.narrow()
+			for s.held.len == 0 {
+				s.submit('c', read)
+			}
+		},
 	} {
 		s := newStory(t)
 		s.submit('a', read)
