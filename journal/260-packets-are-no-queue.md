@@ -27,7 +27,7 @@ With four clients, or large values, a longer queue buys nothing: four clients we
 - **The window is counted by answers, and not by the clock.** The old rate was read just after a batch of answers, when it is highest. For a client whose answers come once a round, that made the round 1.6 times the span.
 - **Allowances shrink as the queue grows,** with no state. They had been halved only beyond 100 ms, in steps that swung.
 - **The report follows a forming queue.** It was bounded by the quickest write of the last 200 ms, so a surge's first queue reached 243 ms in the model. It is now 118.
-- **A client widens its window before it refuses.** A backlog that is older than a timeout adds up to a quarter, until an overload is proved. Windows otherwise tend to equal shares, and the busiest node's backlog drains last.
+- **A client widens its window before it refuses.** A backlog that is older than two timeouts adds up to a quarter, until an overload is proved. Windows otherwise tend to equal shares, and the busiest node's backlog drains last.
 - **What gathered while the node had room is no evidence** of an overload, nor is what a stall has left, however old it becomes.
 - **A group with nothing waiting passes the door only until a whole window waits.** A thin client's groups nearly always have nothing waiting, so their calls were refused late, from the queue.
 

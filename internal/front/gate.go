@@ -50,7 +50,8 @@ func (g *Gate) grant() flow.Grant {
 }
 
 func (g *Gate) report() flow.Report {
-	return flow.Report{Allowance: int(g.windowAllowance.Load()), Queue: time.Duration(g.queue.Load())}
+	r := flow.Report{Allowance: int(g.windowAllowance.Load()), Queue: time.Duration(g.queue.Load())}
+	return r.Holding(int(g.outstanding.Load()), int(g.total.Load()))
 }
 
 // observe takes in what one connection has been served. counted is that connection's note of its latest period.

@@ -119,10 +119,10 @@ func (g *Group[T]) reviewAccounts(now Time) {
 	}
 }
 
-// trustNewLeader widens its window for what has gathered in the outage, by no more than an idle node takes on trust.
+// trustNewLeader tells its outbox what has gathered in the outage.
 // A window that must first be earned would need a round for each doubling. In an overload there is nothing to gain.
 func (g *Group[T]) trustNewLeader(now Time, deposed cluster.NodeID) {
-	if deposed == 0 || g.held.len == 0 || g.account(deposed).outbox.state(now).Refusing {
+	if deposed == 0 || g.pending.len == 0 || g.account(deposed).outbox.state(now).Refusing {
 		return
 	}
 	cost := 0
@@ -131,5 +131,5 @@ func (g *Group[T]) trustNewLeader(now Time, deposed cluster.NodeID) {
 			cost += r.Cost
 		}
 	}
-	g.account(g.route.leader).outbox.trust(now, min(cost, flow.Trust))
+	g.account(g.route.leader).outbox.succeed(now, cost)
 }

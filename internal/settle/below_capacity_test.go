@@ -118,3 +118,34 @@ func TestNothingIsRefusedAtFourFifthsOfCapacity(t *testing.T) {
 		}
 	}
 }
+
+// The new leader has served nothing, so it takes little at first, and no client knows its speed.
+func TestANewLeaderThatShedsABacklogIsNotOverloaded(t *testing.T) {
+	long(t)
+	const rate, bursts, holdsEach = capacity * 7 / 10, 48, 300
+	for _, way := range []time.Duration{25 * ms, 70 * ms, 150 * ms} {
+		f := newFleet(5, 1)
+		f.delay, f.way, f.sheds = 3*ms, way, true
+		for range 24 {
+			f.join(0)
+		}
+		f.offer(rate, 2*time.Second)
+		f.dead, f.selling = 1, len(f.gateways)
+		for range bursts {
+			gw := f.join(0)
+			for range holdsEach {
+				r := gw.callers[0].NewRequest()
+				r.Kind, r.Fresh, r.Cost, r.Deadline = Write, true, writeCost, f.now+gw.deadline
+				gw.callers[0].Submit(f.now, r)
+			}
+		}
+		all := f.failover(rate, 250*ms)
+		after, _ := f.offer(rate, time.Second)
+		if all.add(after); all.failed > 0 || all.lastVerdict > 2*electionTimeout {
+			t.Errorf("with a way of %v: %+v", way, all)
+		}
+		if backlog := bursts*holdsEach + rate*250; f.shed == 0 || f.shed > backlog*3/4 {
+			t.Errorf("with a way of %v, %d attempts were shed of a backlog of %d", way, f.shed, backlog)
+		}
+	}
+}

@@ -26,8 +26,11 @@ type fleet struct {
 	governors []*flow.Governor
 	leaders   []cluster.NodeID // by group
 	term      uint64
-	confirms  int // one write in three times so many ends a hold; 0 for none
-	writeCost int // if it is not the usual one
+	confirms  int  // one write in three times so many ends a hold; 0 for none
+	writeCost int  // if it is not the usual one
+	sheds     bool // nodes turn away what is over their totals
+	selling   int  // the first so many gateways get the offer; 0 for all
+	shed      int  // attempts, in all
 	gateways  []*gateway
 
 	// The bottleneck serves in batches, each of all that has come during the last. Each connection in a batch costs so much more.
@@ -56,6 +59,7 @@ type visit struct {
 	ticket     Ticket
 	cost       int
 	write, ask bool
+	shed       bool
 	packet     bool // it is the first of one
 	sent, left Time
 	report     flow.Report
@@ -66,6 +70,7 @@ type gateway struct {
 	callers  []*caller // by group
 	groups   []*caller // all, if callers is only those in use
 	outboxes map[cluster.NodeID]*Outbox
+	holds    map[cluster.NodeID]int  // cost
 	batches  map[cluster.NodeID]Time // the latest that each connection was in
 	deadline time.Duration
 	rate     int // requests a millisecond, if it is not its part of the offer
@@ -105,7 +110,7 @@ func newFleet(nodes, groups int) *fleet {
 
 // join adds a client with the given timeout, or with the defaults if that is zero.
 func (f *fleet) join(timeout time.Duration) *gateway {
-	gw := &gateway{deadline: timeout, outboxes: map[cluster.NodeID]*Outbox{}, batches: map[cluster.NodeID]Time{}}
+	gw := &gateway{deadline: timeout, outboxes: map[cluster.NodeID]*Outbox{}, holds: map[cluster.NodeID]int{}, batches: map[cluster.NodeID]Time{}}
 	cfg := Config{ElectionTimeout: f.timeout, MaxPending: 1 << 20, Wake: func(*Outbox) {}}
 	cfg.Outbox = func(node cluster.NodeID) *Outbox { return gw.outboxes[node] }
 	if timeout == 0 {
@@ -131,6 +136,9 @@ func (f *fleet) join(timeout time.Duration) *gateway {
 
 func (f *fleet) report(node cluster.NodeID) flow.Report {
 	r := f.governors[node].Report()
+	if f.sheds {
+		r = r.Holding(f.holds[node], f.governors[node].Total())
+	}
 	r.Queue = r.Queue.Round(10 * ms)
 	return r
 }
@@ -196,10 +204,20 @@ func (gw *gateway) submit(n int) {
 }
 
 func (f *fleet) take(v visit) {
-	if v.sent = f.now; v.ticket.Node != f.dead {
-		f.queue = append(f.queue, v)
-		f.holds[v.ticket.Node] += v.cost
+	node, own := v.ticket.Node, v.caller.gateway.holds
+	if node == f.dead {
+		return
 	}
+	total := f.governors[node].Total()
+	v.sent, v.shed = f.now, f.sheds && !v.ask && f.holds[node] >= total && own[node]*len(f.gateways) >= total
+	if v.shed {
+		v.left, v.report = f.now, f.report(node)
+		f.replies, f.shed = append(f.replies, v), f.shed+1
+		return
+	}
+	f.queue = append(f.queue, v)
+	f.holds[node] += v.cost
+	own[node] += v.cost
 }
 
 // stall keeps the bottleneck from the clients' requests for so long.
@@ -216,7 +234,7 @@ func (f *fleet) offer(rate int, d time.Duration) (all tally, longest int) {
 			gw.submit(gw.rate)
 		}
 		for f.owed += rate; f.owed > 0 && f.runs(f.clientsRest); f.owed-- {
-			if gw := f.gateways[f.rand.IntN(len(f.gateways))]; gw.rate == 0 {
+			if gw := f.gateways[f.rand.IntN(cmp.Or(f.selling, len(f.gateways)))]; gw.rate == 0 {
 				gw.submit(1)
 			}
 		}
@@ -262,6 +280,7 @@ func (f *fleet) serve() {
 	for ; len(f.served) > 0 && f.served[0].left <= f.now; f.served = f.served[1:] {
 		v := f.served[0]
 		samples[v.ticket.Node].Add(v.cost, f.now-v.sent, v.write)
+		v.caller.gateway.holds[v.ticket.Node] -= v.cost
 		if v.packet {
 			samples[v.ticket.Node].Packets++
 		}
@@ -286,6 +305,10 @@ func (f *fleet) reply() {
 		switch {
 		case v.ask:
 			v.caller.Answer(f.now, v.ticket, termClosed, 0)
+		case v.shed && v.write:
+			v.caller.Answer(f.now, v.ticket, overloaded, 20*ms)
+		case v.shed:
+			v.caller.Shed(f.now, v.ticket)
 		case v.write:
 			v.caller.Answer(f.now, v.ticket, committed, 0)
 		default:

@@ -122,10 +122,16 @@ func (o *Outbox) count(change int) {
 	}
 }
 
-// enqueue has a request wait, and reports whether a turn has come meanwhile.
-func (o *Outbox) enqueue(t Turn, first bool) (ready bool) {
+// enqueue has a request wait, and reports whether a turn has come meanwhile. overload is when the latest that the
+// group has met ends. A group that takes its load from one saturated node to another need not prove that again.
+// But an older backlog may have another cause, and is judged by itself.
+func (o *Outbox) enqueue(t Turn, first bool, overload *Time) (ready bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	*overload = max(*overload, o.judge.until)
+	if o.window.saturated() && o.backlog(t.queued).age < o.window.timeout {
+		o.judge.until = *overload
+	}
 	o.waiting += t.cost
 	if first {
 		o.first = append(o.first, t)
@@ -135,12 +141,15 @@ func (o *Outbox) enqueue(t Turn, first bool) (ready bool) {
 	return o.hasTurn(t.queued)
 }
 
-// trust widens the window as if so much had just been served, unless the node is saturated.
-func (o *Outbox) trust(now Time, cost int) {
+// succeed says that the node has taken over a group, which has so much waiting. That is no sign of an overload.
+// Unless the node is saturated, the window widens by as much, but not beyond what an idle node takes on trust.
+func (o *Outbox) succeed(now Time, cost int) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if w := &o.window; !w.saturated() {
-		w.earned, w.answered = w.left(now)+float64(cost), max(w.answered, now)
+	w := &o.window
+	o.judge.recovers = max(o.judge.recovers, now+2*longestBacklog(w.timeout))
+	if left := w.left(now); !w.saturated() {
+		w.earned, w.answered = max(left, min(left+float64(cost), flow.Trust)), max(w.answered, now)
 	}
 }
 

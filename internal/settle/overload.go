@@ -5,16 +5,17 @@ import "time"
 // An overloadJudge decides whether a node is offered more than it can serve.
 //
 // A stall, an election, a burst or a slow network leaves a backlog that shrinks once the node serves. So an overload is proved
-// only at a node that serves all it can, by a backlog that is long and grows fast, or one that stands at twice that length.
+// only at a node that serves all it can, by a backlog that is long and grows fast, or one that stands at twice that length or age.
 // What a stall has left does not count, nor what gathered while the node had room: that is the window's own doing.
 // It lasts while much is refused, here or at MaxPending. A few refusals may be its own doing, and prove nothing.
 type overloadJudge struct {
-	period          // the present one
-	last     period // the one before
-	recovers Time   // from a stall. Until then, the groups hand in what they have kept back
-	excused  int    // the part of the backlog that does not count
-	eased    Time   // when a period last found the node with room
-	until    Time   // the overload lasts
+	period                 // the present one
+	last     period        // the one before
+	recovers Time          // from a stall or an election. Until then, the groups hand in what they have kept back
+	excused  int           // the part of the backlog that does not count
+	eased    Time          // when a period last found the node with room
+	stall    time.Duration // the longest period since the backlog began
+	until    Time          // the overload lasts
 }
 
 // A period is the time between two reviews: half a timeout, and then until the next answer.
@@ -59,7 +60,11 @@ func (j *overloadJudge) review(now Time, b backlog, w *window) {
 	longest := longestBacklog(w.timeout)
 	j.length = now - j.began
 	if j.length > 2*max(j.last.length, w.timeout/2) && j.began != 0 {
-		j.recovers = now + min(j.length, longest)
+		j.recovers = max(j.recovers, now+min(j.length, longest))
+	}
+	j.stall = max(j.stall, j.length)
+	if b.cost == 0 {
+		j.stall = 0
 	}
 	if j.saturated == 0 {
 		j.excused += max(b.cost-j.waited, 0)
@@ -80,7 +85,8 @@ func (j *overloadJudge) review(now Time, b backlog, w *window) {
 	grown, growth := b.cost-j.excused, min(j.growth, j.last.growth)
 	surges := grown > long && b.requests*grown >= longQueue*b.cost && growth > 0 && grown+int(growth*longest.Seconds()) > 2*long
 	stands := min(now-j.eased, b.age) > longest && grown > 2*long && b.cost >= j.last.waited
-	if surges || stands || j.refusedMuch() && j.last.refusedMuch() {
+	overdue := saturated && b.age > 2*longest+2*j.stall && b.cost >= j.last.waited
+	if surges || stands || overdue || j.refusedMuch() && j.last.refusedMuch() {
 		j.until = now + longest + 2*w.round()
 	}
 	j.last, j.period = j.period, period{began: now, waited: b.cost}

@@ -321,3 +321,15 @@ func TestASlowSpellIsWaitedOut(t *testing.T) {
 		t.Errorf("%+v", all)
 	}
 }
+
+func TestAGroupTakesItsOverloadToItsNewLeader(t *testing.T) {
+	long(t)
+	f := newFleet(5, 1)
+	for range 100 {
+		f.join(0)
+	}
+	f.offer(3*capacity, 2*time.Second)
+	if got := f.failover(3*capacity, 100*ms); got.slowest > 3*electionTimeout || 5*got.failedLate > got.failed {
+		t.Errorf("%+v", got)
+	}
+}

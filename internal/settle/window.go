@@ -50,7 +50,7 @@ func (w *window) saturated() bool {
 }
 
 // served counts an answer to a request of the given cost, which had been out for took.
-// A backlog that has waited for over a timeout widens the window by up to a quarter, so that the oldest ones shrink first.
+// A backlog that has waited for over two timeouts widens the window by up to a quarter, so that the oldest ones shrink first.
 func (w *window) served(now Time, took, backlog time.Duration, cost int) {
 	gap := max(now-w.answered, 0)
 	w.service += min(gap, w.timeout/2+w.round())
@@ -58,7 +58,7 @@ func (w *window) served(now Time, took, backlog time.Duration, cost int) {
 	kept := float64(w.target()) / float64(w.target()+gap)
 	w.cost, w.time, w.answered = w.cost*kept+float64(cost), w.time*kept+float64(took)*float64(cost), now
 	w.span = min(w.way(), w.longestWay()) + w.target()
-	w.span += min(max(backlog-w.timeout, 0), w.span) / 4
+	w.span += min(max(backlog-2*w.timeout, 0), w.span) / 4
 	if !w.saturated() { // so that it doubles in each round, however long that is
 		w.span += w.way()
 	}

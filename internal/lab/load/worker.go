@@ -42,7 +42,7 @@ const (
 // prepareForSurge makes the calls that are open before a client has begun to refuse any.
 // To make them then, with the collections that a growing heap brings, would leave the worker far behind.
 func (w *worker) prepareForSurge() {
-	const untilRefused = 150 * time.Millisecond
+	const untilRefused = 400 * time.Millisecond
 	cfg := &w.sale.cfg
 	open := min(int(cfg.Rate*cfg.Surge.Factor*untilRefused.Seconds()), cfg.InFlight)
 	for range open / len(w.sale.workers) {

@@ -11,6 +11,15 @@ type Report struct {
 	Queue     time.Duration // for how long requests and their replies wait at the node, beyond what its disks, peers and packets explain
 }
 
+// Holding returns r for a node that holds so much of its total. One that is full takes nothing
+// on trust, so what it turns away waits in the client for a turn, and is not sent again at once.
+func (r Report) Holding(outstanding, total int) Report {
+	if outstanding >= total {
+		r.Allowance = 1
+	}
+	return r
+}
+
 // InitialReport returns the one that a client assumes until the node has made one.
 func InitialReport() Report { return Report{Allowance: Initial().Allowance} }
 
