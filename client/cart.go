@@ -109,7 +109,7 @@ func (c *Client) awaitCart(ctx context.Context, name, parts string, began time.T
 		return values
 	}
 	watch := cart.NewWatch(name, parts)
-	for pause := min(time.Since(began), cart.Pause(time.Hour)); ; pause = cart.Pause(time.Since(began)) { // two more writes must commit
+	for pause := min(2*time.Since(began), cart.Pause(time.Hour)); ; pause = cart.Pause(time.Since(began)) { // two more writes must commit
 		select {
 		case <-time.After(pause):
 		case <-ctx.Done():

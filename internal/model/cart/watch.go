@@ -79,5 +79,5 @@ func (w *Watch) Look(read Reader) State {
 	return Torn
 }
 
-// Pause returns how long to wait before the next Look, after waiting for so long in all. So the answer is at most a quarter late.
-func Pause(waited time.Duration) time.Duration { return min(waited/4, 250*time.Millisecond) }
+// Pause returns how long to wait before the next Look, after waiting for so long in all. So polling makes the answer at most a sixteenth later.
+func Pause(waited time.Duration) time.Duration { return min(waited/16, 250*time.Millisecond) }
