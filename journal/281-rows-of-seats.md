@@ -29,7 +29,7 @@ I had expected 20 ns a seat for plain look-ups, which would nearly have met the 
 The cache has three masks and the earliest deadline for each 64 numbers of a row. A change to a key clears one bit. When the deadline has come, the row's expiring seats are looked up again.
 Each view's stopwatch only rises, which one cache for both could not rely on. The overlay sees its own unapplied writes, so it never gives up.
 
-The cache holds 512 KiB, or about 4,000 rows, and is emptied when full. It is outside the memory limit. A group that uses none of these commands has none, and its writes pay one test of a length.
+The cache holds up to 512 KiB, or about 4,000 rows, and is emptied when full. It is outside the memory limit, so [a group with few keys gets less](bugs/shopper-1-the-caches-of-seats-outgrew-a-node.md). A group that uses none of these commands has none, and its writes pay one test of a length.
 
 ## Figures
 

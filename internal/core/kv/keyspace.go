@@ -100,7 +100,7 @@ func (k *keyspace) write(p *place, key []byte, e *edit) {
 }
 
 func (k *keyspace) store(p *place, key []byte, e *edit, version uint64) {
-	k.seats.forget(key)
+	k.seats.forget(key, k)
 	size := recordHeader + len(key) + e.keep + len(e.tail)
 	keepsRank := e.of == effect.Row && p.live != nil && classOf(size) == p.ref.class() && !effect.Moves(key, p.live.value(), e.tail)
 	if p.ref != 0 {
@@ -143,7 +143,7 @@ func (k *keyspace) store(p *place, key []byte, e *edit, version uint64) {
 
 func (k *keyspace) remove(p place) {
 	moving := k.expectMove(p.ref)
-	k.seats.forget(k.records.at(p.ref).key())
+	k.seats.forget(k.records.at(p.ref).key(), k)
 	k.retire(&p, false)
 	k.index.remove(p.hash, p.ref)
 	k.tags.update(k.records.at(p.ref).key(), p.hash, -1)

@@ -149,7 +149,7 @@ func (o *Overlay) Do(e *effect.Effect) {
 		o.GiveUp()
 		return
 	}
-	o.seats.forget(e.Key)
+	o.seats.forget(e.Key, &o.state.keys)
 	o.young.put(e.Key, hashOf(e.Key, o.state.outcomes.seed), k.After(*e, o.version), o.index)
 }
 

@@ -48,6 +48,7 @@ func idOfBlock(stem []byte, block int) blockID { return blockID(xxh3.HashSeed(st
 //
 //  1. It is told to forget each key that the view stores or removes.
 //  2. The view's stopwatch never falls, so a key that has expired stays absent until then.
+//  3. It is outside the memory limit, so it holds only a share of what the group's keys take, and a little more. If it has more, it is emptied.
 type seatCache struct {
 	blocks map[blockID]*knownSeats
 	bytes  int
@@ -63,14 +64,24 @@ type knownSeats struct {
 }
 
 const (
-	maxSeatCache  = 512 << 10 // bytes, which is about 4,000 rows; a full cache is emptied
-	knownSeatSize = 112       // with its place in the map, and without its stem
+	minSeatCache   = 16 << 10  // bytes, which is about 130 rows
+	maxSeatCache   = 512 << 10 // about 4,000
+	seatCacheShare = 8         // of the keys' bytes, which pays for a row that has about 20 seats taken
+	knownSeatSize  = 112       // with its place in the map, and without its stem
 )
 
-func (c *seatCache) forget(key []byte) {
+// fit keeps rule 3 for a group that has these keys.
+func (c *seatCache) fit(keys *keyspace) {
+	if int64(c.bytes) > min(minSeatCache+keys.bytes/seatCacheShare, maxSeatCache) {
+		*c = seatCache{}
+	}
+}
+
+func (c *seatCache) forget(key []byte, keys *keyspace) {
 	if len(c.blocks) == 0 {
 		return
 	}
+	c.fit(keys)
 	if stem, n, ok := syntax.CutSeatNumber(key); ok {
 		if b := c.blocks[idOfBlock(stem, n/BlockSeats)]; b != nil {
 			b.known &^= 1 << (n % BlockSeats)
@@ -83,8 +94,8 @@ func (c *seatCache) blockOf(s Seats) *knownSeats {
 	if b := c.blocks[id]; b != nil && b.block == s.Block && bytes.Equal(b.stem, s.Stem) {
 		return b
 	}
-	if c.blocks == nil || c.bytes > maxSeatCache {
-		*c = seatCache{blocks: map[blockID]*knownSeats{}}
+	if c.blocks == nil {
+		c.blocks = map[blockID]*knownSeats{}
 	}
 	b := &knownSeats{stem: bytes.Clone(s.Stem), block: s.Block, soonest: math.MaxInt64}
 	c.blocks[id] = b
@@ -111,7 +122,13 @@ func (c *seatCache) taken(view View, s Seats, now int64) uint64 {
 }
 
 // Taken implements [View].
-func (s *State) Taken(seats Seats) uint64 { return s.keys.seats.taken(s, seats, s.stopwatch) }
+func (s *State) Taken(seats Seats) uint64 {
+	s.keys.seats.fit(&s.keys)
+	return s.keys.seats.taken(s, seats, s.stopwatch)
+}
 
 // Taken implements [View]. An Overlay has a cache of its own, since what the State applies is no change to it.
-func (o *Overlay) Taken(seats Seats) uint64 { return o.seats.taken(o, seats, o.stopwatch) }
+func (o *Overlay) Taken(seats Seats) uint64 {
+	o.seats.fit(&o.state.keys)
+	return o.seats.taken(o, seats, o.stopwatch)
+}
