@@ -45,7 +45,7 @@ func (s conformance) binaryCarts(t *testing.T) {
 	for b := range 256 {
 		everyByte = append(everyByte, byte(b))
 	}
-	for name := range s.drivers {
+	for name, d := range s.drivers {
 		cart := name + "-bytes"
 		step, seats := []string{listOf(cart), "open", cart}, []string{}
 		// Latin-1; valid beside invalid; a surrogate, an overlong form and one beyond Unicode; valid, with a pair that ends like an escape.
@@ -56,11 +56,16 @@ func (s conformance) binaryCarts(t *testing.T) {
 		}
 		s.takeSteps(t, step, 1)
 		same(t, describeCart(s.witness.ConfirmCart(bounded(t), client.Cart{Name: cart, Seats: seats})), "sold")
-		for i := 3; i < len(step); i += 2 {
-			if got := s.valueOf(t, step[i]); got != "sold:"+cart {
-				t.Errorf("%s left %.12q as %q", name, step[i], got)
+		expectSeats := func(want string) {
+			for _, seat := range seats {
+				if got := s.valueOf(t, seat); got != want {
+					t.Errorf("%s left %.12q as %q, want %q", name, seat, got, want)
+				}
 			}
 		}
+		expectSeats("sold:" + cart)
+		same(t, d("refund-cart "+cart), "refunded")
+		expectSeats("")
 	}
 }
 

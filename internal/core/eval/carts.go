@@ -44,9 +44,19 @@ func finishesCart(*Tx, [][]byte, uint64) kv.Priority { return kv.Confirms }
 // passesMemoryLimit reports whether w concerns a cart that has begun. That adds a few keys, once for each cart that was begun within the limit.
 func (t *Tx) passesMemoryLimit(w command.Write) bool {
 	if !w.IsCartCall() {
-		return false
+		return w.Kind() == command.General && t.knownConsumer && takesResults(w.Call())
 	}
 	return w.Call().Number() != syntax.CartConfirm.Number || t.original(w.Call().AppendWords(nil)[0]).Present()
+}
+
+// takesResults reports whether c hands entries of an outbox, and of no other stream, to a consumer. Each is pending at most once in a group.
+func takesResults(c command.Call) bool {
+	switch string(functions[c.Number()].name) {
+	case "xreadgroup", "xclaim", "xautoclaim":
+		keys := slices.Collect(c.Keys())
+		return len(keys) == 1 && slices.ContainsFunc(cart.Lists[:], func(l cart.List) bool { return l.Outbox() == string(keys[0]) })
+	}
+	return false
 }
 
 var (

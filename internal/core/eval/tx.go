@@ -29,13 +29,14 @@ type Tx struct {
 	fetched  command.Items
 	scripts  lua.Budget
 
-	beyond bool // a script was refused something that Redis might have done
+	knownConsumer bool // the last consumer of a stream that a command has named was there already
+	beyond        bool // a script was refused something that Redis might have done
 }
 
 func (t *Tx) begin(view kv.View, asOf int64) {
 	t.reset(view)
 	t.scripts.Reset()
-	t.rules = view.Rules()
+	t.rules, t.knownConsumer = view.Rules(), false
 	t.asOf, t.copies, t.draws = max(asOf, t.rules.Stopwatch), reuse(t.copies), 0
 }
 
