@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tallyhoe/verdict/internal/model/syntax"
 	"github.com/tallyhoe/verdict/internal/network/engine"
 	"github.com/tallyhoe/verdict/internal/server/proxy"
 	"github.com/tallyhoe/verdict/internal/sys/logging"
@@ -17,7 +18,7 @@ import (
 func init() {
 	var cfg proxy.Config
 	var r remote
-	var logFormat string
+	var logFormat, tag string
 	cmd := &cobra.Command{
 		Use:   "proxy",
 		Short: "Serve stock Redis clients, and see their writes through failovers",
@@ -46,6 +47,12 @@ With --secret-file it needs --users or a socket file even on loopback, since its
 			if err != nil {
 				return err
 			}
+			if tag != "" || cmd.Flags().Changed("tag") {
+				cfg.Prefix, err = syntax.ParsePrefix(tag)
+			}
+			if err != nil {
+				return fmt.Errorf("--tag: %w", err)
+			}
 			signal.Ignore(syscall.SIGPIPE) // or the proxy would end with the reader of its log
 			signal.Ignore(syscall.SIGHUP)  // until the proxy has started, and takes it as an order to reload
 			lines := logging.NewQueue(cmd.ErrOrStderr())
@@ -68,6 +75,9 @@ With --secret-file it needs --users or a socket file even on loopback, since its
 	// --zone keeps most bytes inside the zone. It is off because reads at followers take longer. Set it if bytes
 	// between zones cost money, and every zone has proxies. See journal/267-reading-in-the-zone.md.
 	f.StringVar(&cfg.Cluster.Zone, "zone", "", "the proxy's `zone`, as nodes name theirs; it then reads at a replica there")
+	// --tag lets a program that was written for one Redis use any keys together. It is off because one group then has
+	// all of that program's load. Set it for a program that gets CROSSSLOT. See journal/295-one-tag-for-a-program.md.
+	f.StringVar(&tag, "tag", "", "put {`name`} before every key, so that all share one slot, and show no other keys")
 	f.StringVar(&cfg.Listen, "listen", "127.0.0.1:6379", "`address` to listen on for clients: HOST:PORT or unix:PATH")
 	f.StringVar(&cfg.Admin, "admin", "", "`address` to listen on for HTTP: /metrics, /healthz and /readyz (default: none)")
 	// TLS and users guard the proxy's own ports (a gain in safety, not measured). They are off because a port on

@@ -37,9 +37,12 @@ func runScript(t *Tx, args [][]byte, readOnly bool) value.Value {
 	if len(s.Keys) > 0 {
 		host.slot = cluster.Slot(s.Keys[0])
 	}
+	if len(t.prefix) > 0 {
+		s.Keys = t.shownKeys(s.Keys)
+	}
 	record, ofCart := t.recordOfScript(s.Keys, s.Args)
 	reply := lua.Run(s, host, &t.scripts)
-	if ofCart {
+	if ofCart && len(t.prefix) == 0 {
 		t.followScript(record, reply)
 	}
 	t.beyond = t.scripts.MetLimit() || t.beyond
@@ -112,6 +115,12 @@ func (h *scriptHost) evaluate(args [][]byte) (none value.Value, err error) {
 		return none, syntax.Failure("ERR Write commands are not allowed from read-only scripts.")
 	case c.Name == "incrbyfloat" || c.Name == "increx" || c.Name == "hincrbyfloat":
 		h.steps += floatSteps
+	}
+	if len(h.tx.prefix) > 0 {
+		args, err = h.tx.prefix.Apply(c, args)
+	}
+	if err != nil {
+		return none, err
 	}
 	if c.Reads {
 		return h.read(c, args)

@@ -63,7 +63,7 @@ func holdBest(t *Tx, args [][]byte) value.Value {
 	var keys []byte
 	for seats := range blocksOf(stem, first, first+h.Seats-1) {
 		seats.Where(func(key []byte, _ uint64) bool {
-			keys = value.BytesOf(key).Append(keys)
+			keys = t.shown(key).Append(keys)
 			return t.Put(key, kv.Key{Value: h.Token, Deadline: deadline})
 		})
 	}

@@ -239,7 +239,7 @@ func zmpop(t *Tx, args [][]byte) value.Value {
 			return value.Of(value.WrongType)
 		}
 		if c.Len() > 0 {
-			return value.ArrayOf(value.BytesOf(key), c.pop(count, syntax.Is(end, "max"), value.Array, showNested))
+			return value.ArrayOf(t.shown(key), c.pop(count, syntax.Is(end, "max"), value.Array, showNested))
 		}
 	}
 	return value.Of(value.NilArray)

@@ -101,7 +101,7 @@ func readStreams(inGroup bool, read streamReader) function {
 				return failed
 			}
 			if read(&r, &s, after, &p) {
-				body = value.ArrayOf(value.BytesOf(s.key), p.take()).Append(body)
+				body = value.ArrayOf(t.shown(s.key), p.take()).Append(body)
 			}
 		}
 		if len(body) == 0 {

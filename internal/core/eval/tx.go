@@ -10,6 +10,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/effect"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
+	"github.com/tallyhoe/verdict/internal/model/syntax"
 )
 
 // A Tx is all that a command's function may touch: the keys, as its own effects so far have left them.
@@ -29,6 +30,8 @@ type Tx struct {
 	fetched  command.Items
 	scripts  lua.Budget
 
+	prefix syntax.Prefix // of all keys of the command, if that is to hide it
+
 	knownConsumer bool // the last consumer of a stream that a command has named was there already
 	beyond        bool // a script was refused something that Redis might have done
 }
@@ -36,6 +39,7 @@ type Tx struct {
 func (t *Tx) begin(view kv.View, asOf int64) {
 	t.reset(view)
 	t.scripts.Reset()
+	t.prefix = nil
 	t.rules, t.knownConsumer = view.Rules(), false
 	t.asOf, t.copies, t.draws = max(asOf, t.rules.Stopwatch), reuse(t.copies), 0
 }

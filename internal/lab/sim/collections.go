@@ -1,8 +1,11 @@
 package sim
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"slices"
+	"strings"
 
 	"github.com/tallyhoe/verdict/internal/lab/family"
 	"github.com/tallyhoe/verdict/internal/lab/history"
@@ -48,7 +51,7 @@ func (s *sim) collectionJob(g cluster.GroupID, commands [][]string) *job {
 		j.write, j.query = q.Write, q.Query
 	case s.chance(0.5):
 		compiled(family.Script)
-		j.write = encode(family.ScriptArgs(j.key, commands)).Write
+		j.write = scriptOf(j.key, commands)
 	default:
 		var queue command.Queue
 		for _, words := range commands {
@@ -61,6 +64,22 @@ func (s *sim) collectionJob(g cluster.GroupID, commands [][]string) *job {
 	}
 	j.args = history.Collections(j.write == nil, commands...)
 	return j
+}
+
+// scriptOf returns the script that runs the commands. Some are as from a proxy with --tag, unless a reply would then lack the tag that the model expects.
+func scriptOf(key string, commands [][]string) command.Write {
+	words := family.ScriptArgs(key, commands)
+	if len(words)%2 == 0 || slices.ContainsFunc(words, func(word string) bool { return syntax.Hiding[strings.ToLower(word)] != nil && word != words[0] }) {
+		return encode(words).Write
+	}
+	prefix := syntax.PrefixOf([]byte(key))
+	var args [][]byte
+	for _, word := range words {
+		args = append(args, bytes.TrimPrefix([]byte(word), prefix))
+	}
+	args, _ = prefix.Apply(syntax.Hiding["eval"], args)
+	w, _ := syntax.Hiding["eval"].Write(nil, args)
+	return w
 }
 
 // encode returns a command as a transaction holds it.

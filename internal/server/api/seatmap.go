@@ -72,20 +72,28 @@ func (s scanStep) listForm(dst []byte, k *front.Call) []byte {
 	}
 	var rows []byte
 	var found int
-	var previous, last command.Item
-	for it := range r.Items.All() {
-		previous, last = last, it
-		if it.Version != 0 && s.wants(previous.Value, it.Type) {
-			rows, found = s.appendRow(rows, k.Version, previous.Value, it), found+1
-		}
-	}
+	next, index := s.eachListed(r.Items, func(key []byte, it command.Item) {
+		rows, found = s.appendRow(rows, k.Version, key[s.hidden:], it), found+1
+	})
 	if s.withValues {
-		dst = resp.AppendBulk(resp.AppendArray(dst, 3), strconv.FormatUint(previous.Size, 10))
-		dst = appendCursor(dst, s.clusterID, r.Group, feed.After(last.Index()))
+		dst = resp.AppendBulk(resp.AppendArray(dst, 3), strconv.FormatUint(next, 10))
+		dst = appendCursor(dst, s.clusterID, r.Group, feed.After(index))
 	} else {
-		dst = resp.AppendBulk(resp.AppendArray(dst, 2), strconv.FormatUint(previous.Size, 10))
+		dst = resp.AppendBulk(resp.AppendArray(dst, 2), strconv.FormatUint(next, 10))
 	}
 	return append(resp.AppendArray(dst, found), rows...)
+}
+
+// eachListed passes visit the keys of a page that s wants. It returns the next cursor, and the index at which the page was read.
+func (s scanStep) eachListed(page command.Items, visit func(key []byte, it command.Item)) (next, index uint64) {
+	var previous, last command.Item
+	for it := range page.All() {
+		previous, last = last, it
+		if it.Version != 0 && s.wants(previous.Value, it.Type) {
+			visit(previous.Value, it)
+		}
+	}
+	return previous.Size, last.Index()
 }
 
 func (s scanStep) appendRow(dst []byte, v resp.Version, key []byte, it command.Item) []byte {

@@ -1,0 +1,77 @@
+package syntax
+
+import (
+	"bytes"
+	"regexp"
+	"slices"
+	"strconv"
+
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/command"
+)
+
+// A Prefix is "{tag}". It goes before each key of a program that was written for one Redis, so that all share a slot.
+// The program never sees it. No Prefix begins with another. See journal/295-one-tag-for-a-program.md.
+type Prefix []byte
+
+var tagName = regexp.MustCompile(`^[\w.:-]{1,64}$`)
+
+// ParsePrefix returns that of a tag. The tag has nothing that means anything in a pattern.
+func ParsePrefix(tag string) (Prefix, error) {
+	if !tagName.MatchString(tag) {
+		return nil, Failure("a tag has 1 to 64 letters, digits and _.:-")
+	}
+	return Prefix("{" + tag + "}"), nil
+}
+
+// PrefixOf returns the one that key begins with.
+func PrefixOf(key []byte) Prefix { return key[:bytes.IndexByte(key, '}')+1] }
+
+// Hiding has, for each command whose reply or script sees the names of keys, one that hides their Prefix. No words give these.
+// They take the same arguments, but a script has the Prefix itself as a first key, since it may have no other.
+var Hiding = func() map[string]*Command {
+	twins := map[string]*Command{}
+	for name, number := range map[string]uint8{"eval": 177, "eval_ro": 178, "zmpop": 179, "xread": 187, "xreadgroup": 188, "holdbest": 189} {
+		twin := *byName[name]
+		twin.Number, twin.Level = number, cluster.CollectionLevel
+		twins[name] = &twin
+	}
+	return twins
+}()
+
+// ErrNotWithPrefix is the error for a command that cannot be kept to the keys with a Prefix.
+const ErrNotWithPrefix Failure = "ERR this command is not available through a proxy with --tag; send it to a node, with {tag} before each key"
+
+// Before returns a copy of a command's words, with p before each of the keys.
+func (p Prefix) Before(keys KeyRange, args [][]byte) [][]byte {
+	args = slices.Clone(args)
+	if keys.Last < 0 {
+		keys.Last += len(args)
+	}
+	for i := keys.First; 0 < i && i <= keys.Last; i += max(keys.Step, 1) {
+		if keys.Step != command.AroundSecond || i != keys.First+1 {
+			args[i] = slices.Concat(p, args[i])
+		}
+	}
+	return args
+}
+
+// Apply returns the words that make c, or its twin in [Hiding], use the keys with p. Their number must suit c.
+func (p Prefix) Apply(c *Command, args [][]byte) (_ [][]byte, err error) {
+	keys := c.Keys
+	switch {
+	case !keys.Movable:
+	case c.FindKeys == nil:
+		return nil, ErrNotWithPrefix
+	default:
+		keys, err = c.FindKeys(args)
+	}
+	if err != nil {
+		return nil, err
+	}
+	args = p.Before(keys, args)
+	if c.IsScript() {
+		args = slices.Replace(args, 2, 3, strconv.AppendInt(nil, int64(keys.Last-keys.First+2), 10), []byte(p))
+	}
+	return args, nil
+}
