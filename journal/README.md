@@ -247,3 +247,7 @@ Models wrote and checked all of it. An entry describes the code of its time, and
 - [288. Streams: blocks of entries, the newest in the head](288-streams.md)
 - [289. Blocking reads wait in `front`](289-blocking-reads.md)
 - [290. Checking streams, and collections in `chaos`](290-checking-streams.md)
+- [292. Sets, bits and `struct`](292-sets-and-bits.md)
+- [293. Importing collections](293-importing-collections.md)
+- [294. Clients that would cache](294-clients-that-would-cache.md)
+- [295. One tag for a program](295-one-tag-for-a-program.md)

@@ -141,12 +141,12 @@ func (r bitRange) in(s []byte) (from, to int) {
 	return int(place(r.start) * r.unit), int(min(place(r.end)+1, size) * r.unit)
 }
 
-// wordAt returns the 64 bits from offset on, if they begin with a byte and end by the bit to.
-func wordAt(s []byte, offset, to int) (word uint64, ok bool) {
-	if offset%8 != 0 || offset+64 > to {
-		return 0, false
+// wordsAt returns the whole bytes between two bits, if the first begins one.
+func wordsAt(s []byte, from, to int) []byte {
+	if from%8 != 0 {
+		return nil
 	}
-	return binary.BigEndian.Uint64(s[offset/8:]), true
+	return s[from/8 : to/8]
 }
 
 // BITCOUNT key [start [end [BYTE | BIT]]]
@@ -164,11 +164,12 @@ func bitCount(t *Tx, args [][]byte) value.Value {
 	from, to := r.in(k.Value)
 	t.charge(bitWork * max(to-from, 0) / 8)
 	count := 0
-	for at := from; at < to; {
-		if word, ok := wordAt(k.Value, at, to); ok {
-			count, at = count+bits.OnesCount64(word), at+64
-		} else {
-			count, at = count+int(bitAt(k.Value, at)), at+1
+	for at := from; at < to; at++ {
+		for words := wordsAt(k.Value, at, to); len(words) >= 8; words, at = words[8:], at+64 {
+			count += bits.OnesCount64(binary.LittleEndian.Uint64(words))
+		}
+		if at < to {
+			count += int(bitAt(k.Value, at))
 		}
 	}
 	return value.Int(int64(count))
@@ -194,10 +195,9 @@ func bitPos(t *Tx, args [][]byte) value.Value {
 	from, to := r.in(k.Value)
 	at, without := from, uint64(bit-1) // is a word that lacks the bit
 	for at < to && int64(bitAt(k.Value, at)) != bit {
-		if word, ok := wordAt(k.Value, at, to); ok && word == without {
+		at++
+		for words := wordsAt(k.Value, at, to); len(words) >= 8 && binary.LittleEndian.Uint64(words) == without; words = words[8:] {
 			at += 64
-		} else {
-			at++
 		}
 	}
 	t.charge(bitWork * (at - from) / 8)

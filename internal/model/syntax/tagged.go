@@ -2,6 +2,7 @@ package syntax
 
 import (
 	"bytes"
+	"errors"
 	"regexp"
 	"slices"
 	"strconv"
@@ -19,7 +20,7 @@ var tagName = regexp.MustCompile(`^[\w.:-]{1,64}$`)
 // ParsePrefix returns that of a tag. The tag has nothing that means anything in a pattern.
 func ParsePrefix(tag string) (Prefix, error) {
 	if !tagName.MatchString(tag) {
-		return nil, Failure("a tag has 1 to 64 letters, digits and _.:-")
+		return nil, errors.New("a tag has 1 to 64 letters, digits and _.:-")
 	}
 	return Prefix("{" + tag + "}"), nil
 }
