@@ -16,7 +16,7 @@ import (
 )
 
 // oldCartScriptPath is what gateways of 1b9dac7c run.
-const oldCartScriptPath = "../internal/lab/sim/cart_1b9dac7c.lua"
+const oldCartScriptPath = "../internal/lab/oldcart/cart.lua"
 
 func listOf(name string) string { return string(cartkeys.ListOf(name)) }
 

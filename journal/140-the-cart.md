@@ -8,7 +8,7 @@ or the gateway pauses, and wakes after another has cleaned up.
 
 ## The recipe
 
-All of it is [`cart.lua`](../internal/lab/sim/cart_1b9dac7c.lua), which the server has since [replaced](284-the-server-runs-the-cart.md). A *part* is a cart's keys of one tag. Each part has a *mark*, a key in its own slot.
+All of it is [`cart.lua`](../internal/lab/oldcart/cart.lua), which the server has since [replaced](284-the-server-runs-the-cart.md). A *part* is a cart's keys of one tag. Each part has a *mark*, a key in its own slot.
 
 1. **Open.** Store the contents under the cart's name, and put the name on one of 16 lists. Other contents under that name are refused.
 2. **Lock** each part that has no mark. If all its holds are there, its seats stop expiring, its units are claimed, and the mark is `lock`. Otherwise its holds are released, and the mark is `void`.

@@ -74,7 +74,7 @@ The Python example's 100 kills of gateways, now with refunds, left none open 0.2
 
 Tests that changed, since the mechanism that they named is gone:
 
-- The conformance call `finish` is replaced by a repeated `cart`, and the audit's and the example's loops of `FinishCarts` are gone. The same results are demanded.
+- The conformance call `finish` is replaced by a repeated `cart`, and the audit's and the example's loops of `FinishCarts` are gone. The same results are demanded. Until an upgrade is finalized, the audit confirms with the released script.
 - Tests that write torn carts, or play a paused gateway, run the released script with its key named twice. The finisher then leaves those carts alone, as it does below level 11. They now also ask `CART WAIT`.
 - TestAStalledGatewayDoesNotCallASoldCartVoid asks `CART WAIT`, since the mended script no longer exists.
 - TestALockedCartWithoutNotesIsSoldAtTheMemoryLimit and TestARepairNamesOrFinishesARefundThatIsPartlyLost were expected to fail. They use the new commands, and pass.

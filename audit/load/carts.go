@@ -2,6 +2,7 @@ package load
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/tallyhoe/verdict/audit/record"
 	"github.com/tallyhoe/verdict/client"
+	"github.com/tallyhoe/verdict/internal/lab/oldcart"
 )
 
 const (
@@ -70,8 +72,38 @@ func (r *Recorder) buy(ctx context.Context, c *client.Client) {
 }
 
 func (r *Recorder) confirm(ctx context.Context, c *client.Client, cart *record.Cart) {
-	state, _ := c.ConfirmCart(ctx, client.Cart{Name: cart.Name, Seats: cart.Seats, Units: cart.Units})
+	state, err := c.ConfirmCart(ctx, client.Cart{Name: cart.Name, Seats: cart.Seats, Units: cart.Units})
+	if reply, _ := errors.AsType[client.ServerError](err); reply.Code() == "ERR" { // an upgrade is not finalized
+		state = confirmAsOldGateway(ctx, c, cart)
+	}
 	r.noteCart(cart.Name, state)
+}
+
+func confirmAsOldGateway(ctx context.Context, c *client.Client, cart *record.Cart) client.CartState {
+	sum := 0
+	for _, b := range []byte(cart.Name) {
+		sum += int(b)
+	}
+	step := []string{fmt.Sprintf("{carts:%d}", sum%16), "open", cart.Name}
+	for _, seat := range cart.Seats {
+		step = append(step, seat, "seat")
+	}
+	for pool, units := range cart.Units {
+		step = append(step, pool, fmt.Sprint(units))
+	}
+	for len(step) > 0 {
+		o := c.Eval(ctx, client.Script(oldcart.Script), step[:1], step[1:])
+		if !o.Won() {
+			break
+		} else if o.Result.Kind == client.KindBytes {
+			return client.CartState(o.Reply().Body)
+		}
+		step = nil
+		for word := range o.Reply().Elements() {
+			step = append(step, string(word.Body))
+		}
+	}
+	return client.Pending
 }
 
 func (r *Recorder) noteCart(name string, state client.CartState) {

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	_ "embed"
 	"fmt"
 	"iter"
 	"math/rand/v2"
@@ -11,6 +10,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/core/host"
 	"github.com/tallyhoe/verdict/internal/lab/history"
+	"github.com/tallyhoe/verdict/internal/lab/oldcart"
 	"github.com/tallyhoe/verdict/internal/model/cart"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
@@ -20,11 +20,6 @@ import (
 )
 
 // This file has the buyers of carts. shop_judge.go judges them.
-
-// oldCartScript is what gateways of the last release run.
-//
-//go:embed cart_1b9dac7c.lua
-var oldCartScript string
 
 func drawCartShape(dice *rand.Rand) shape {
 	sh := drawShape(dice)
@@ -184,7 +179,7 @@ func (sh *shop) stepAsOldGateway(p *purchase, step []string) {
 			}
 			s.later(timeout, func() { sh.stepAsOldGateway(p, next) })
 		}
-	}, append([]string{"EVAL", string(compiled(oldCartScript)), "1"}, step...)...)
+	}, append([]string{"EVAL", string(compiled(oldcart.Script)), "1"}, step...)...)
 }
 
 func (sh *shop) refund(p *purchase) {
