@@ -18,6 +18,7 @@ const maxOpenRounds = 64
 type Poll struct {
 	open   []Round // oldest first
 	voters []voter
+	news   bool // the nodes' answers have done something since the last TakeNews
 	retry  bool // a node has changed, so its voter can only answer a further round
 }
 
@@ -81,8 +82,16 @@ func (p *Poll) ForgetEditions() {
 // AwaitsNodes reports whether the latest round is open, and has asked for a node check.
 func (p *Poll) AwaitsNodes() bool { return len(p.open) > 0 && p.open[len(p.open)-1].NodeCheck != 0 }
 
-// HearNodes takes the nodes' answers for those of their voters.
-func (p *Poll) HearNodes(checks *NodeChecks) {
+// HearNodes takes the nodes' answers for those of their voters. It reports whether, since the
+// last [Poll.TakeNews], they have confirmed a round or called for another.
+func (p *Poll) HearNodes(checks *NodeChecks, members *cluster.Members) (news bool) {
+	if !p.news && p.takeAnswers(checks) {
+		p.news = p.retry || p.oldestConfirmed(*members)
+	}
+	return p.news
+}
+
+func (p *Poll) takeAnswers(checks *NodeChecks) (changed bool) {
 	checks.mu.Lock()
 	defer checks.mu.Unlock()
 	for i := range p.voters {
@@ -95,20 +104,19 @@ func (p *Poll) HearNodes(checks *NodeChecks) {
 			switch {
 			case r.NodeCheck == 0 || answer.number < r.NodeCheck || r.Number <= v.acked:
 			case answer.edition == v.edition:
-				v.acked = r.Number
+				v.acked, changed = r.Number, true
 			default:
-				v.edition, p.retry = 0, true
+				v.edition, p.retry, changed = 0, true, true
 			}
 		}
 	}
+	return changed
 }
 
-// HasNews reports whether Confirmed or TakeRetry has something to say.
-func (p *Poll) HasNews(members cluster.Members) bool { return p.retry || p.oldestConfirmed(members) }
-
-// TakeRetry reports, once, that the open rounds may never be confirmed.
-func (p *Poll) TakeRetry() (retry bool) {
-	retry, p.retry = p.retry, false
+// TakeNews takes the latest answers too, and reports whether the open rounds may never be confirmed.
+func (p *Poll) TakeNews(checks *NodeChecks) (retry bool) {
+	p.takeAnswers(checks)
+	retry, p.retry, p.news = p.retry, false, false
 	return retry
 }
 

@@ -42,6 +42,16 @@ func (q *Queue[T]) Len() int { return len(q.reads) }
 // AwaitsRound reports whether the oldest read has yet to be confirmed.
 func (q *Queue[T]) AwaitsRound() bool { return len(q.reads) > 0 && !q.reads[0].confirmed }
 
+// Needs reports whether a confirmed read waits for an index that is above applied, and no higher than commit.
+func (q *Queue[T]) Needs(applied, commit uint64) bool {
+	for i := range q.reads {
+		if r := &q.reads[i]; r.confirmed && applied < r.index && r.index <= commit {
+			return true
+		}
+	}
+	return false
+}
+
 // Retry says that the rounds under way may never be confirmed.
 func (q *Queue[T]) Retry() { q.again = true }
 

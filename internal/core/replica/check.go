@@ -36,7 +36,9 @@ func (r *Replica) poll(number uint64) {
 		round.NodeCheck = r.w.NodeChecks.Ask(nodes)
 	}
 	l.poll.Open(round)
-	r.confirmRounds()
+	if len(nodes) == 0 { // it may be the only voter
+		r.confirmRounds()
+	}
 }
 
 func (r *Replica) forgetOtherEditions() {
@@ -95,16 +97,16 @@ func (r *Replica) nodesHaveAnswered() bool {
 		return false
 	}
 	r.forgetOtherEditions()
-	r.lead.poll.HearNodes(r.w.NodeChecks)
-	return r.lead.poll.HasNews(r.sm.Members)
+	return r.lead.poll.HearNodes(r.w.NodeChecks, &r.sm.Members)
 }
 
 func (r *Replica) hearNodes() {
 	if !r.nodesHaveAnswered() {
 		return
 	}
+	retry := r.lead.poll.TakeNews(r.w.NodeChecks)
 	r.confirmRounds()
-	if r.lead.poll.TakeRetry() {
+	if retry {
 		r.w.Mark("check.node-changed")
 		r.reads.queue.Retry()
 	}

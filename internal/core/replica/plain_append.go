@@ -39,10 +39,10 @@ func (r *Replica) takePlainAppend(m *raftpb.Message) bool {
 
 var appendResponse = raftpb.MsgAppResp
 
-// followsSteadily reports whether r.state and r.log are exact, and nothing waits for an entry to be applied.
+// followsSteadily reports whether r.state and r.log are exact, and the replica has applied an entry of its leader's.
 func (r *Replica) followsSteadily() bool {
 	following := !r.raft.mayBeReady && r.lead == nil && r.election == nil && r.sm.Applied.Term == r.state.Term
-	return following && r.self.Trusted() && !r.receiver.Behind() && !r.writes.stalled() && !r.readersWait()
+	return following && r.self.Trusted() && !r.receiver.Behind() && !r.writes.stalled()
 }
 
 // isPlainAppend reports whether m is from the leader, begins where the log ends, and changes no members.
