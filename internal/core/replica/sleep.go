@@ -136,6 +136,15 @@ func (r *Replica) ExpiresSoon() bool {
 // asleep reports whether the replica leads, and has no need of heartbeats.
 func (r *Replica) asleep() bool { return r.lead != nil && r.reads.queue.Len() == 0 && r.Calm() }
 
+// appendsServeAsHeartbeats reports whether the log has grown within a heartbeat's period, and every follower has what it held before.
+// Raft then gets one tick in CalmTicks, since the appends carry the commit index and echoes do the rest. A leader calls it on every tick.
+func (r *Replica) appendsServeAsHeartbeats() bool {
+	l, last := r.lead, r.log.last().Index
+	before := l.reached[0]
+	l.reached = [heartbeatTicks]uint64{l.reached[1], last}
+	return last > before && r.HearsFollowers() && r.maySleep() && l.peers.everyFollower(func(p *peer) bool { return p.match >= before })
+}
+
 // hearEchoes counts the members that sleep as heard when their nodes were.
 func (r *Replica) hearEchoes() {
 	if r.lead == nil {

@@ -23,7 +23,7 @@ func TestRandomRunsWithSleepingGroups(t *testing.T) {
 		{"sleep", 138, withSleep(drawShape), (*sim).play},
 		{"long-pause-with-sleep", 139, withSleep(drawLongPauseShape), (*sim).playLongPause},
 		{"shortage-with-sleep", 140, withSleep(drawShape), (*sim).playShortage},
-	}, "sleep.tick", "sleep.doubted")
+	}, "sleep.tick", "sleep.doubted", "sleep.busy-tick")
 }
 
 // tellAsleep is tell on a group that sleeps, at any moment between two idle stamps.
