@@ -32,7 +32,7 @@ func (s *sender) run() {
 	n := s.node
 	n.inbox.takeNews(&s.news)
 	t, now := n.clock.read(&s.settings)
-	untilSync := n.syncTimer.wait(now.Elapsed, n.pacer.pace.Round)
+	untilSync := n.syncTimer.wait(now.Elapsed, n.pacer.pace)
 	if untilSync == 0 {
 		n.store.Kick()
 	}
