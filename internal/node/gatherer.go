@@ -12,8 +12,9 @@ import (
 //
 // Questions and withdrawals wait with the writes, since they must keep their order.
 type gatherer struct {
-	held []*request.Request
-	ends time.Time // the period in which writes last passed
+	held  []*request.Request
+	shift time.Duration // of the periods
+	ends  time.Time     // the period in which writes last passed
 }
 
 // pass returns the requests that are due in a round that began at the given time. It reuses the memory of those that
@@ -21,7 +22,7 @@ type gatherer struct {
 func (g *gatherer) pass(come []*request.Request, round time.Time, period time.Duration) []*request.Request {
 	var ends time.Time
 	if period > 0 {
-		ends = round.Add(period - time.Duration(round.UnixNano())%period)
+		ends = round.Add(period - (time.Duration(round.UnixNano())+g.shift)%period)
 	}
 	due := period == 0 || !ends.Equal(g.ends)
 	g.ends = ends

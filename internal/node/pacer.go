@@ -20,6 +20,9 @@ const paceWindow = 2 * time.Millisecond
 // peakPace is for a node that keeps two or three loops busy. Its writes go with every second intake; see [gatherer].
 var peakPace = reactor.Pace{Round: 500 * time.Microsecond, Intake: 3 * time.Millisecond, Share: time.Millisecond, Loops: 3}
 
+// manyGroupsPace is for a node whose [stretcher] makes writes wait.
+var manyGroupsPace = reactor.Pace{Round: 500 * time.Microsecond, Intake: 3 * time.Millisecond, Share: time.Millisecond}
+
 // paces lists the pace for at least so many groups written to and commands taken in a window, the slowest first.
 // All periods are multiples of the shortest, so the rounds of nodes that choose differently still keep in step.
 var paces = []struct {
@@ -27,7 +30,7 @@ var paces = []struct {
 	reactor.Pace
 }{
 	{15, 500, peakPace},
-	{24, 0, reactor.Pace{Round: 500 * time.Microsecond, Intake: 3 * time.Millisecond, Share: time.Millisecond}},
+	{24, 0, reactor.Pace{Round: 250 * time.Microsecond, Intake: 3 * time.Millisecond, Share: time.Millisecond}},
 	{12, 0, reactor.Pace{Round: 250 * time.Microsecond, Intake: time.Millisecond, Share: 500 * time.Microsecond}},
 	{0, 20, reactor.Pace{Share: 500 * time.Microsecond}},
 	{0, 0, reactor.Pace{}},
@@ -40,7 +43,7 @@ var paces = []struct {
 type pacer struct {
 	wrote  atomic.Uint64 // groupBits, since the window began
 	skew   skew
-	atPeak atomic.Bool
+	period atomic.Int64 // see writePeriod
 
 	began            time.Duration
 	groups, commands float64 // in a window, of late
@@ -56,12 +59,7 @@ func (p *pacer) note(wrote groupBits) {
 }
 
 // writePeriod returns the period of a [gatherer]. Any goroutine may call it.
-func (p *pacer) writePeriod() time.Duration {
-	if p.atPeak.Load() {
-		return 2 * peakPace.Intake
-	}
-	return 0
-}
+func (p *pacer) writePeriod() time.Duration { return time.Duration(p.period.Load()) }
 
 // update reports whether the pace has changed.
 func (p *pacer) update(now time.Duration) (changed bool) {
@@ -75,17 +73,19 @@ func (p *pacer) update(now time.Duration) (changed bool) {
 	p.commands = p.skew.update(windows, weight)
 	p.began = now
 
-	pace := p.choose(now)
+	pace, period := manyGroupsPace, p.stretcher.period(now)
+	if period == 0 {
+		pace = p.choose()
+	}
+	if pace == peakPace {
+		period = 2 * peakPace.Intake
+	}
 	changed, p.pace = pace != p.pace, pace
-	p.atPeak.Store(pace == peakPace)
+	p.period.Store(int64(period))
 	return changed
 }
 
-func (p *pacer) choose(now time.Duration) reactor.Pace {
-	pace, stretched := p.stretcher.pace(now)
-	if stretched {
-		return pace
-	}
+func (p *pacer) choose() reactor.Pace {
 	for _, choice := range paces {
 		if p.skew.hot && choice.Intake > 0 {
 			continue

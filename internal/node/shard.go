@@ -207,8 +207,15 @@ func (s *shard) gather() {
 		period = 0
 	}
 	if period > 0 || len(s.gatherer.held) > 0 {
+		s.gatherer.shift = s.shift(period)
 		s.mail.requests = s.gatherer.pass(s.mail.requests, s.node.loops.RoundBegan(), period)
 	}
+}
+
+// shift spreads the shards' writes over the intakes of a long period, or reads would wait behind all of them at once.
+func (s *shard) shift(period time.Duration) time.Duration {
+	const step = shortestStretch
+	return time.Duration(s.index) * step % max(period, step)
 }
 
 // report tells the rest of the node what the turn has shown.
