@@ -1,10 +1,14 @@
 package sim
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tallyhoe/verdict/internal/core/message"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
 
@@ -53,6 +57,24 @@ func TestASleepingGroupKeepsItsLeaderAndWakesAtOnce(t *testing.T) {
 			s.within(10*s.latency, "the write is answered", func() bool { return write.returned != 0 })
 			s.expect(write, outcome.Committed)
 		}
+		s.must(s.group.term == term, "there was no election")
+	})
+}
+
+func TestAppendsStandForMostHeartbeatsOfAGroupThatMaySleep(t *testing.T) {
+	tellAsleep(t, 3, func(s *stage) {
+		heartbeats, term := 0, s.group.term
+		s.onSend = func(_ *node, body message.Body) {
+			if raft, ok := body.(*message.Raft); ok && raft.Msg.GetType() == raftpb.MsgHeartbeat {
+				heartbeats++
+			}
+		}
+		const timeouts, followers = 10, 2
+		for end := s.now + timeouts*timeout; s.now < end; s.pass(timeout / 20) {
+			s.commit(s.leader)
+		}
+		s.must(heartbeats <= 2*timeouts*followers, fmt.Sprint("at most two heartbeats go out in a timeout, and not ", heartbeats, " in all"))
+		s.awaitSleep()
 		s.must(s.group.term == term, "there was no election")
 	})
 }

@@ -44,11 +44,19 @@ func TestALargeBatchIsWrittenOnce(t *testing.T) {
 }
 
 func TestOnASlowDiskALargeBatchIsCopiedAndItsLossNoticed(t *testing.T) {
+	expectLargeBatchesCopied(t, 50*time.Millisecond)
+}
+
+func TestALargeBatchIsCopiedIfASyncTakesAMillisecond(t *testing.T) {
+	expectLargeBatchesCopied(t, time.Millisecond)
+}
+
+func expectLargeBatchesCopied(t *testing.T, syncTime time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		mem, s, state := bootstrapped(t)
 		mem.SetHook(func(op crashfs.Op, name string) error {
 			if op == crashfs.Sync && filepath.Base(name) == "end" {
-				time.Sleep(50 * time.Millisecond)
+				time.Sleep(syncTime)
 			}
 			return nil
 		})
