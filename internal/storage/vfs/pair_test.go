@@ -44,6 +44,9 @@ func TestEachWriteOfAPairHasItsOwnError(t *testing.T) {
 			var p PairWriter
 			writes := createPair(t, t.TempDir())
 			writes[bad].At = at
+			if writes[bad].Store() == nil {
+				continue // this file system has room for such a file
+			}
 			var errs [2]error
 			errs[0], errs[1] = p.Store(writes[0], writes[1])
 			if errs[bad] == nil || errs[1-bad] != nil {
