@@ -25,7 +25,7 @@ type kernelQueue struct {
 type (
 	iocb struct {
 		data               uint64
-		key, flags         uint32
+		_, flags           uint32
 		opcode, _          uint16
 		fd                 uint32
 		buf, bytes, offset uint64
