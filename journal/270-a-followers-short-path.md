@@ -10,7 +10,7 @@ There the library takes an append, hands it back to be stored, is told that it i
 An append is *plain* if it comes from the leader of a trusted follower's own term, begins where the log ends, and changes no members. The replica stores it, raises its commit index, and queues the acknowledgement behind the sync. That reuses the append's memory.
 The library is told later, of several appends as one, and only then are they applied. Until that moment its storage hides them.
 
-It is told before any other input, which `raftNode.use` already had to announce; also when a read waits, and at 8 KiB. So it never votes, rejects or truncates on a shorter log than the disk has. A heartbeat is such an input, which bounds the delay.
+It is told before any other input, which `raftNode.use` already had to announce; also when a confirmed read needs one of those entries, and at 8 KiB. So it never votes, rejects or truncates on a shorter log than the disk has. A heartbeat is such an input, which bounds the delay.
 
 | Not built | Why |
 |---|---|
@@ -19,7 +19,7 @@ It is told before any other input, which `raftNode.use` already had to announce;
 | The same for a leader | It would need a second copy of the commit rule, for about 5%. |
 | No limit in bytes | At the peak, a node would apply for 9 ms at each heartbeat (computed). |
 
-A follower that serves reads in every intake gains nothing, and loses nothing. [274](274-what-rounds-cost-now.md) has the gain.
+A commit that comes with a read index joins the appends that are waiting, so a follower that serves reads saves steps too. [274](274-what-rounds-cost-now.md) has the gain.
 
 ## Tests
 

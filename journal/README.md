@@ -233,7 +233,9 @@ Models wrote and checked all of it. An entry describes the code of its time, and
 - [255. A node warns of its own pauses](255-a-node-warns-of-its-pauses.md)
 - [256. The window on five servers](256-the-window-on-five-servers.md)
 - [270. A follower's short path](270-a-followers-short-path.md)
+- [271. One sync for an intake](271-one-sync-for-an-intake.md)
 - [272. One check for a node](272-one-check-for-a-node.md)
+- [273. Many groups, again](273-many-groups-again.md)
 - [274. What rounds cost now](274-what-rounds-cost-now.md)
 - [260. Packets are no queue](260-packets-are-no-queue.md)
 - [261. A new leader is not overloaded](261-a-new-leader-is-not-overloaded.md)
