@@ -131,6 +131,7 @@ func (v vault) testRoles(t *testing.T) {
 	for _, write := range [][]any{
 		{"SET", "role", "x"}, {"DEL", "role"}, {"TXN", "THEN", "DEL", "role"}, {"REQ", id, "DEL", "role"}, {"CANCEL", "role", id},
 		{"HOLDBEST", "{role}", "x", 1, "PX", 1000, "1-2"},
+		{"CART", "CONFIRM", "x", "{role}1", "seat"}, {"CART", "REFUND", "x"}, {"REQ", id, "CART", "REFUND", "x"}, {"ONCE", id, "CART", "REFUND", "x"},
 	} {
 		reader.expectError("NOPERM", write...)
 	}
@@ -138,6 +139,7 @@ func (v vault) testRoles(t *testing.T) {
 	reader.expectError("NOPERM", "DEL", "role")
 	reader.expect("writer", "GET", "role")
 	reader.expect(2, "SEATSLEFT", "{role}", "1-2")
+	reader.expect("pending", "CART", "WAIT", "x", 0)
 
 	// The refusal of an unknown verb lists them all, so a new one is tested too.
 	_, verbs, _ := strings.Cut(string(v.dial(t, auth.Admin).do("VERDICT", "?").(errorReply)), "try one of ")

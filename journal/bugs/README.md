@@ -544,6 +544,7 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [seller7-2. Threads that shared the Java example took each other's replies](seller7-2-java-threads-took-each-others-replies.md)
 - [shopper-1. The caches of seats outgrew a node](shopper-1-the-caches-of-seats-outgrew-a-node.md)
 - [shopper-2. Payments stopped at the memory limit](shopper-2-payments-stopped-at-the-memory-limit.md)
+- [shopper-3. The notes of large carts went far beyond the memory limit](shopper-3-notes-beyond-the-memory-limit.md)
 - [sight-1. Plain load can make a client seem to have gone](sight-1-plain-load-hides-a-client.md)
 - [sight-5. `MULTI` closed a revoked connection in the middle of its pipeline](sight-5-multi-closed-a-revoked-connection.md)
 - [spared-1. A new leader that freezes is spared until the leases have ended](spared-1-a-frozen-new-leader-outlasts-the-leases.md) **open**

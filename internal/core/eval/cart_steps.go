@@ -3,6 +3,7 @@ package eval
 import (
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/cart"
@@ -25,6 +26,10 @@ type cartPart struct {
 	mark cart.State
 }
 
+// maxNoteBeyondLimit is in bytes. Notes name all the parts, so a cart's grow with the square of its size, and many carts may have begun
+// before any has written them. Beyond the memory limit, a larger cart's parts are named only beside its record and its first part.
+const maxNoteBeyondLimit = 512
+
 // tag name step list parts index
 func stepOfCart(t *Tx, args [][]byte) value.Value {
 	list, parts := cart.List(args[4]), string(args[5])
@@ -32,6 +37,9 @@ func stepOfCart(t *Tx, args [][]byte) value.Value {
 	p := cartPart{Part: cart.Parse(parts)[index], t: t, name: string(args[2])}
 	p.mark = cart.State(t.text(cart.Mark(p.Tag, p.name)))
 	note := []byte(cart.Note(p.Tag, p.name))
+	if t.rules.Full && index > 0 && len(parts) > maxNoteBeyondLimit {
+		parts = ""
+	}
 
 	switch step := cart.Step(args[3]); {
 	case step == cart.Look && p.mark == cart.Sold && slices.ContainsFunc(p.Items, p.isFreed):
@@ -137,11 +145,15 @@ func (p *cartPart) release(mark cart.State) {
 	p.setMark(mark)
 }
 
-// leaveNote writes the note beside a mark or a record, unless that has just been done.
+// leaveNote writes the note beside a mark or a record, unless that has just been done. Without parts, it keeps those that the note has.
 func (t *Tx) leaveNote(tag, name string, list cart.List, parts string) {
 	const life, fresh = 7 * 24 * time.Hour, time.Minute
 	key, deadline := cart.Note(tag, name), t.Stopwatch()+life.Milliseconds()
-	if t.Get([]byte(key)).Deadline < deadline-fresh.Milliseconds() {
-		t.putText(key, string(list)+" "+parts, deadline)
+	if t.Get([]byte(key)).Deadline >= deadline-fresh.Milliseconds() {
+		return
 	}
+	if parts == "" {
+		_, parts, _ = strings.Cut(t.text(key), " ")
+	}
+	t.putText(key, string(list)+" "+parts, deadline)
 }

@@ -1,10 +1,44 @@
 package eval_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/tallyhoe/verdict/internal/core/kv"
+	"github.com/tallyhoe/verdict/internal/model/cart"
+	"github.com/tallyhoe/verdict/internal/model/syntax"
 )
+
+// Each note names all the parts, so those of a cart grow with the square of its size.
+func TestBeyondTheMemoryLimitACartAddsLittleForEachPart(t *testing.T) {
+	for _, c := range []struct {
+		tags, wholeNotes int
+		full             bool
+	}{{3, 3, true}, {200, 200, false}, {200, 1, true}} {
+		g := newGroup()
+		var items []cart.Item
+		for i := range c.tags {
+			items = append(items, cart.Item{Key: fmt.Sprintf("{game:%03d}:7", i), Units: cart.Seat})
+			g.expect(t, "SET "+items[i].Key+" ann -> +OK")
+		}
+		parts, _ := cart.Describe(items)
+		list, whole := cart.ListOf("ann"), 0
+		for i, part := range cart.Parse(parts) {
+			g.begin(kv.Stamp{Full: c.full})
+			g.write(syntax.NewCartStep(list, "ann", parts, cart.Lock, i, part.Tag))
+			g.begin(kv.Stamp{Full: true, Time: g.KV.Time() + 100_000}) // so the note is renewed
+			g.write(syntax.NewCartStep(list, "ann", parts, cart.Sell, i, part.Tag))
+			note := cart.Note(part.Tag, "ann")
+			g.expect(t, "GET "+items[i].Key+" -> $sold:ann", "TTL "+note+" -> :604800", "GET "+note+" -> $"+string(list)+" …")
+			if g.do("GET "+note) == "$"+string(list)+" "+parts {
+				whole++
+			}
+		}
+		if whole != c.wholeNotes {
+			t.Errorf("%+v: %d notes name the parts", c, whole)
+		}
+	}
+}
 
 // Carts finish and are refunded at the limit, so their buyers must be charged and paid back there too.
 func TestPaymentWorkersGoOnAtTheMemoryLimit(t *testing.T) {
