@@ -89,3 +89,53 @@ func TestAReadAsksTheVotersAtOnceIfTheirNodesHaveChanged(t *testing.T) {
 		s.reached("check.node-changed")
 	})
 }
+
+// passOnlyChecks has n's links carry nothing but checks and their answers.
+func (s *stage) passOnlyChecks(n *node) {
+	s.net.dropIf = func(from, to cluster.NodeID, m *message.Message) bool {
+		switch m.Body.(type) {
+		case *message.NodeCheck, *message.NodeCheckResp, *message.LeaderCheck, *message.LeaderCheckResp:
+			return false
+		}
+		return (from == n.id) != (to == n.id)
+	}
+}
+
+func TestANodeOnAnOldDiskConfirmsNoReadOfADeposedLeader(t *testing.T) {
+	tellWithNodeChecks(t, func(s *stage) {
+		s.a.copyDisk()
+		s.passOnlyChecks(s.leader)
+		resume := s.lasting(s.leader.pause())
+		s.successor()
+		s.commit(s.a)
+
+		s.isolate(s.b)
+		s.a.restartFromCopy()
+		s.moment()
+		resume()
+		s.expectRefusal(s.leader)
+	})
+}
+
+// The old process still has the edition in which it said yes. No node check tells the leader of the new one's.
+func TestAReplacedNodeThatWakesConfirmsNoReadOfADeposedLeader(t *testing.T) {
+	tellWithNodeChecks(t, func(s *stage) {
+		s.net.dropIf = func(from, _ cluster.NodeID, m *message.Message) bool {
+			_, answer := m.Body.(*message.NodeCheckResp)
+			_, yes := m.Body.(*message.LeaderCheckResp)
+			return from == s.a.id && (answer || yes)
+		}
+		old := s.replaceMachine(s.a)
+		s.within(10*timeout, "the replacement rejoins", func() bool { return !s.a.stillForgetful() })
+		s.passOnlyChecks(s.leader)
+		resume := s.lasting(s.leader.pause())
+		s.successor()
+		s.commit(s.a)
+
+		s.isolate(s.b, s.outsider)
+		changeBack := s.runInstead(s.a, old)
+		resume()
+		s.expectRefusal(s.leader)
+		changeBack()
+	})
+}
