@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"bytes"
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -18,6 +20,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/lab/local"
 	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/server"
+	"github.com/tallyhoe/verdict/internal/storage/vfs"
 )
 
 var powerCuts = flag.Int("power-cuts", 2, "how often the power is cut under load, and again during the start")
@@ -51,6 +54,32 @@ func (v volume) cutPower(nodes []*local.Node) {
 	output(v.t, "", "mount", "-o", "loop", v.image, v.dir)
 	for _, n := range nodes {
 		must(v.t, n.Start())
+	}
+}
+
+// The tests below cannot tell whether the log's writes are synced: those go past the page cache, into blocks that
+// their files already have. These writes lengthen their files, which only a sync makes last.
+func TestAPairOfWritesOutlastsAPowerCut(t *testing.T) {
+	v := newVolume(t)
+	var writes [2]vfs.Write
+	names := [2]string{filepath.Join(v.dir, "batch"), filepath.Join(v.dir, "copy")}
+	for i, name := range names {
+		f, err := vfs.OS{}.Create(name)
+		must(t, err)
+		writes[i] = vfs.Write{File: f, Data: vfs.Buffer(vfs.Block)}
+		copy(writes[i].Data, filepath.Base(name))
+	}
+	must(t, vfs.OS{}.SyncDir(v.dir))
+
+	var pair vfs.PairWriter
+	defer pair.Close()
+	must(t, errors.Join(pair.Store(writes[0], writes[1])))
+	must(t, errors.Join(writes[0].File.Close(), writes[1].File.Close()))
+	v.cutPower(nil)
+	for i, name := range names {
+		if got, err := os.ReadFile(name); err != nil || !bytes.Equal(got, writes[i].Data) {
+			t.Errorf("%s has %d bytes, and not the block that was stored: %v", name, len(got), err)
+		}
 	}
 }
 
