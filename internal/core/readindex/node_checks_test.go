@@ -21,7 +21,7 @@ func TestOnlyAnAnswerToThisStartConfirmsARound(t *testing.T) {
 
 	for _, answered := range []message.NodeCheck{{Nonce: nonce + 1, Number: number + 5}, {Nonce: nonce, Number: number}} {
 		checks.Receive(2, &message.NodeCheckResp{NodeCheck: answered, Edition: edition})
-		p.HearNodes(checks)
+		p.HearNodes(checks, &members)
 		if _, confirmed := p.Confirmed(members); confirmed != (answered.Nonce == nonce) {
 			t.Errorf("after the answer to %+v, confirmed is %v", answered, confirmed)
 		}
