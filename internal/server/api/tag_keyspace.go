@@ -15,7 +15,7 @@ import (
 )
 
 // This file has the commands of tagTable. But for SCAN, each is several calls, which the reader makes one after the other.
-// So they keep their place in the connection's order, share the command's timeout, and end if the client leaves.
+// So they keep their place in the connection's order, and a flush ends if its client leaves.
 
 const (
 	errManyKeys  failure = "ERR reply too large: the limit for KEYS is 4 MiB; use SCAN"
@@ -128,6 +128,9 @@ func flushTag(c *conn, args [][]byte) error {
 	}
 	begun := false
 	err := c.eachPage([]byte("*"), func(keys [][]byte) error {
+		if _, there := c.Present(); begun && !there { // it may have written these keys since, on another connection
+			return errUnflushed
+		}
 		begun = true
 		return c.deleteQuietly(keys)
 	})
