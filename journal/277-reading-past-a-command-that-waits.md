@@ -36,6 +36,17 @@ A resend is known only if this process has lately seen its ID.
 
 A node dated input by when it read it. After a freeze, input that was seconds old so passed for newer than the election. It now takes the date that package `arrival` gives to leases, which knows of pauses.
 
+Five nodes, on a quiet 32-core machine. One is frozen while 30,000 holds and as many reads gather on 50 tagged connections. It wakes, and another is killed. The runs were in turn:
+
+| The last verdict after its election, ms | Before | After |
+|---|---|---|
+| The woken node | 336, 338, 366, **403, 426, 636** | 315, 321, 329, 340, 345, 381 |
+| The same, while the host took much of the processors' time | **3,003**, and a run whose harness failed | **1,666, 1,670** |
+| A cold start with 20,000 | 100, 158, 321 | 97, 107, 193 |
+| The same, on that noisy host | **601** | 359 |
+
+So the woken node was in time in six runs of eight. The dates and the deferring were not measured apart. A write that is not read within two timeouts still waits its whole turn, which is why a miss is so large.
+
 On three busy cores the node has about one, and needs 340 ms of it just to read 60,000 commands. There the last verdict took 1.1 to 1.6 s, before and after; with 12,000 holds it took 312 ms.
 Serving no other group until the search was over changed nothing there (0.9 to 1.7 s), and was dropped.
 
