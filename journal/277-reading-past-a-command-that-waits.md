@@ -30,7 +30,7 @@ One connection sends 15,000 writes of 300 bytes and then a release on another sl
 The whole pipeline took 257 to 501 ms before and 318 to 573 after at a node, and 584 to 1,166 and 555 to 800 through the proxy. Without the flood, neither time changed beyond the noise.
 
 **What it does not do.** The release's reply still waits for those before it. And a confirm does not pass other connections' writes inside the node: beside a flood, a lone confirm and a lone hold both took about 50 ms.
-A resend is known only if this process has lately seen its ID.
+A resend is known only if this process has lately seen its ID. And between a proxy and its nodes, every write with a client's ID still goes first, so behind an adapter a confirm gains nothing there.
 
 ## A woken node
 

@@ -245,6 +245,8 @@ Models wrote and checked all of it. An entry describes the code of its time, and
 - [284. The server runs the cart](284-the-server-runs-the-cart.md)
 - [276. What uses up a proxy's timeout](276-what-uses-up-a-timeout.md)
 - [277. Reading past a command that waits](277-reading-past-a-command-that-waits.md)
+- [278. One deadline is not built](278-one-deadline-is-not-built.md)
+- [279. The scripts of plain writes, again](279-the-scripts-of-plain-writes-again.md)
 - [291. Testing where the new features meet](291-testing-where-features-meet.md)
 - [288. Streams: blocks of entries, the newest in the head](288-streams.md)
 - [289. Blocking reads wait in `front`](289-blocking-reads.md)

@@ -15,6 +15,6 @@ To wait until one of the connection's scripts has been cancelled was also only a
 With pipelines of 100,000 and three runs of `verdict prefer`, four runs had 69,876 to 110,307 refusals before, and four had none after.
 But such a script [can be long](scout-4-a-long-script-passes-for-short.md), and verdicts came up to 56 s late.
 
-**What is open.** Only the leader's meter knows a script's work, and only once it has run.
+**What is open.** Only the leader's meter knows a script's work, and only once it has run. [One deadline would not end this](../278-one-deadline-is-not-built.md#a-deadline-would-not-end-encore-1).
 
 **Expected to fail:** TestAHandoverRefusesNoQuickScriptThatHasALoop
