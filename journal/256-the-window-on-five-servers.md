@@ -23,3 +23,7 @@ In the run with 236,000 a server lost 35% of its time to its host. **With jitter
 
 1. **The new leader shed most of the backlog,** since a node's total follows what it has lately served. A shed freed the window, so the write was sent again at once: one client sent its 440 holds 1,822 times. Clients then gave up on such calls, with no overload proved.
 2. **The door shut within a second of a kill,** far below capacity, and was open again a second later. The failover's backlog had passed for a surge.
+
+## The mended window, and homes
+
+**The question.** Do [the mends](261-a-new-leader-is-not-overloaded.md) end those refusals on the same links? And do homes gain for 480 clients where packets cross real links, and not only on loopback?
