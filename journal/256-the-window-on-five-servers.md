@@ -27,3 +27,24 @@ In the run with 236,000 a server lost 35% of its time to its host. **With jitter
 ## The mended window, and homes
 
 **The question.** Do [the mends](261-a-new-leader-is-not-overloaded.md) end those refusals on the same links? And do homes gain for 480 clients where packets cross real links, and not only on loopback?
+
+The build is dc1a1d60. These hosts were worse: they took 13 to 20% of the median server's time, and up to 48%. No answer was wrong.
+
+| | 1b9dac7c | The mended window |
+|---|---|---|
+| Thousands refused in four kills | 101; 9.2; 239; 3.0 | **0; 0; 0; 0** |
+| …with jitter | 109; 2.5; 5.4; 658 | 235; 32; 295; 82, and **194 with no fault** |
+| The last pending hold, ms | 790; 646; 958; 595 | **1,076**; 516; **1,652**; 714 |
+| …with jitter | 933; 671; 799; 1,707 | **1,367; 1,444; 2,433; 1,619** |
+| Sampled verdicts later than two timeouts | 8,335 | 0 |
+| 480 clients and 64 groups, closed loop: thousands a second | 161; 172; 189 | **305; 336; 327** |
+| …write p99, ms; needless elections | 385, 309, 262; 26 | 160, 135, 144; 0 |
+
+**Met:** without jitter nothing is refused, and no verdict was late in any run. Homes and their companions serve 1.9 times as much on real links.
+
+**Missed:**
+
+- **The backlog settles no sooner.** One burst still sent its 440 holds 2,455 times, and in that second a client of the sale was served a tenth of its calls.
+- **With jitter both builds refuse in every kill.** The floor's probes were not all answered either, so those machines may have had no capacity to spare. But one client's window also fell to a sixth for 3 s, in which it was served a quarter of its calls. Our guess is that a host's stalls pass for a queue. That was not traced.
+
+The two clusters cost 66 core-hours. [The reports](../results/machines/window.txt).
