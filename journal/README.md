@@ -239,6 +239,10 @@ Models wrote and checked all of it. An entry describes the code of its time, and
 - [274. What rounds cost now](274-what-rounds-cost-now.md)
 - [260. Packets are no queue](260-packets-are-no-queue.md)
 - [261. A new leader is not overloaded](261-a-new-leader-is-not-overloaded.md)
+- [265. Homes](265-homes.md)
+- [266. A client's reads of a group as one request](266-bundles.md)
+- [267. Reading in the zone](267-reading-in-the-zone.md)
+- [268. What 470 clients cost](268-what-470-clients-cost.md)
 - [275. The order of a resent pipeline](275-the-order-of-a-resent-pipeline.md)
 - [280. A hold that reads first](280-a-hold-that-reads-first.md)
 - [281. Rows of seats](281-rows-of-seats.md)
