@@ -85,7 +85,8 @@ func (p *Pipeline) pushGrant() {
 		return
 	}
 	now := told{in.gate.grant(), in.gate.report()}
-	now.report.Queue = (now.report.Queue + in.link.wait).Round(queueStep)
+	now.report = now.report.Behind(max(in.link.wait, in.gate.link.wait()))
+	now.report.Queue = now.report.Queue.Round(queueStep)
 	if now != in.told {
 		in.told = now
 		each := now.grant.PerGroup(p.env.Groups, len(p.told.Nodes)).Allowance
@@ -107,6 +108,7 @@ const queueStep = 10 * time.Millisecond
 func (p *Pipeline) watchLink() {
 	if in := &p.intake; in.clientKeeps && in.link.due(p.Now) {
 		in.link.look(p.Now, p.Out.sent, int64(p.driver.Queued()))
+		in.gate.link.add(in.link.wait, in.gate.clients.Load())
 	}
 }
 

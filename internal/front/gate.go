@@ -19,6 +19,7 @@ type Gate struct {
 	allowance, span, total atomic.Int64
 	clients                atomic.Int64 // the connections that were lately served
 	queue, windowAllowance atomic.Int64 // see [flow.Report]
+	link                   sharedLink
 	paused, shed           atomic.Int64 // see [Flow]
 	writeTime              atomic.Int64
 

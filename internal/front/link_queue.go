@@ -1,6 +1,9 @@
 package front
 
-import "time"
+import (
+	"sync/atomic"
+	"time"
+)
 
 // A linkQueue finds out for how long a connection's replies wait in its socket, unsent. That tells a full link
 // from a long one, which the client cannot. It marks the end of the output, and sees when that has left.
@@ -30,4 +33,24 @@ func (l *linkQueue) look(now time.Duration, written, unsent int64) {
 	default:
 		l.wait = max(l.wait, now-l.markedAt)
 	}
+}
+
+// A sharedLink is the mean wait of all connections. A full link drops the packets of a few, and the
+// rest would see no queue, and take their room. It is safe for concurrent use, and may then lose a sample.
+type sharedLink struct{ mean atomic.Int64 }
+
+// longestSharedWait keeps a client that has stopped reading from holding back the others.
+const longestSharedWait = 200 * time.Millisecond
+
+func (l *sharedLink) wait() time.Duration { return time.Duration(l.mean.Load()) }
+
+// add takes the wait of one of so many connections. A few are no evidence about each other.
+func (l *sharedLink) add(wait time.Duration, connections int64) {
+	const fewest, remembered = 16, 256
+	if connections < fewest {
+		l.mean.Store(0)
+		return
+	}
+	mean := l.mean.Load()
+	l.mean.Store(mean + (int64(min(wait, longestSharedWait))-mean)/min(2*connections, remembered))
 }

@@ -179,6 +179,7 @@ func (o *Outbox) post(now Time, p posting) (ready bool) {
 	o.window.timeout, o.impatient = p.timeout, p.impatient
 	if j := &o.judge; p.served > 0 || p.shed {
 		if p.served > 0 {
+			o.window.overloaded = o.overloaded(now)
 			o.window.served(now, p.took, o.unexplainedWait(now), p.served)
 		}
 		j.answers, j.served = j.answers+1, j.served+p.served

@@ -11,7 +11,7 @@ import "time"
 type overloadJudge struct {
 	period                 // the present one
 	last     period        // the one before
-	recovers Time          // from a stall or an election. Until then, the groups hand in what they have kept back
+	recovers Time          // from a stall, an election or an idle time. Until then, the groups hand in what they have kept back
 	excused  int           // the part of the backlog that does not count
 	eased    Time          // when a period last found the node with room
 	stall    time.Duration // the longest period since the backlog began
@@ -59,10 +59,12 @@ func (j *overloadJudge) due(now Time, w *window) bool { return now-j.began >= w.
 func (j *overloadJudge) review(now Time, b backlog, w *window) {
 	longest := longestBacklog(w.timeout)
 	j.length = now - j.began
-	if j.length > 2*max(j.last.length, w.timeout/2) && j.began != 0 {
+	if j.began == 0 { // the node's speed is not known yet
+		j.recovers = max(j.recovers, now+longestBacklog(shortestTimeout))
+	} else if j.length > 2*max(j.last.length, w.timeout/2) {
 		j.recovers = max(j.recovers, now+min(j.length, longest))
 	}
-	j.stall = max(j.stall, j.length)
+	j.stall = max(j.stall, min(j.length, b.age))
 	if b.cost == 0 {
 		j.stall = 0
 	}

@@ -15,8 +15,9 @@ const widestWindow = 1 << 18
 // client's own lag. The window is what the node serves in the way and a target. By Little's law, its queue is then
 // that target, and no delay on the way holds anything back. See journal/260-packets-are-no-queue.md.
 type window struct {
-	timeout time.Duration // see [Group.timeout]
-	report  flow.Report
+	timeout    time.Duration // see [Group.timeout]
+	report     flow.Report
+	overloaded bool // as of the latest answer
 
 	earned  float64       // the cost that is served in a span, by the latest round of answers
 	flight  int           // the cost that was outstanding when the latest request went
@@ -39,14 +40,24 @@ func (w *window) target() time.Duration { return w.timeout / 4 }
 // round returns how long answers have lately taken.
 func (w *window) round() time.Duration { return time.Duration(w.time / max(w.cost, 1)) }
 
-func (w *window) way() time.Duration { return max(w.round()-w.report.Queue, 0) }
+func (w *window) way() time.Duration { return max(w.round()-w.queue(), 0) }
+
+// queue returns the node's. In an overload, a long way is most likely a queue too, in a link or in the client itself,
+// and leaves less time for a verdict. So the node's then counts for up to three times as much. One that has none is not starved.
+func (w *window) queue() time.Duration {
+	q := w.report.Queue
+	if w.overloaded {
+		q += 2 * min(max(w.round()-q-w.timeout/2, 0), q)
+	}
+	return q
+}
 
 // longestWay bounds the window where a queue passes for a part of the way, as one in the client's own link does.
 func (w *window) longestWay() time.Duration { return 2 * w.timeout }
 
 // saturated reports whether a wider window would only lengthen a queue.
 func (w *window) saturated() bool {
-	return w.report.Queue >= w.target()*3/4 || w.way() >= w.longestWay()
+	return w.queue() >= w.target()*3/4 || w.way() >= w.longestWay()
 }
 
 // served counts an answer to a request of the given cost, which had been out for took.

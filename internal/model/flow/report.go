@@ -20,6 +20,13 @@ func (r Report) Holding(outstanding, total int) Report {
 	return r
 }
 
+// Behind returns r for replies that wait so long for the link. The allowance shrinks as it does for the node's own queue, but further.
+func (r Report) Behind(link time.Duration) Report {
+	r.Queue += link
+	r.Allowance = max(r.Allowance>>(link/(shortestTimeout/16)), 1)
+	return r
+}
+
 // InitialReport returns the one that a client assumes until the node has made one.
 func InitialReport() Report { return Report{Allowance: Initial().Allowance} }
 
