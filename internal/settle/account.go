@@ -17,6 +17,20 @@ type account struct {
 	posted int // what the outbox counts
 }
 
+// A share is the part of a window that a group has earned. It follows the group to a new home or leader.
+// That node's outbox would otherwise take the client's usual load for a surge, and its window would lag behind it.
+type share struct {
+	at     *account    // where new requests go
+	served flow.Credit // in the last usualSpan, and since it moved there
+}
+
+func (s *share) moveTo(now Time, a *account) {
+	if cost := s.served.Limit(now, flow.Grant{Span: usualSpan}); cost > 0 {
+		a.outbox.inherit(now, cost)
+	}
+	*s = share{at: a}
+}
+
 func (g *Group[T]) account(node cluster.NodeID) *account {
 	for _, a := range g.accounts {
 		if a.node == node {
@@ -91,6 +105,7 @@ func (g *Group[T]) wake(now Time, o *Outbox) {
 // earn counts a request that node has served, after it had been out for took.
 func (g *Group[T]) earn(now Time, node cluster.NodeID, took time.Duration, cost int) {
 	g.setStuck(now, false)
+	g.share.served.Served(now, 0, cost, flow.Grant{Span: usualSpan})
 	g.post(now, g.account(node), posting{served: cost, took: took})
 }
 

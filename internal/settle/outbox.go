@@ -153,6 +153,16 @@ func (o *Outbox) succeed(now Time, cost int) {
 	}
 }
 
+// inherit counts a cost that another node has served in the last usualSpan as if this one had.
+func (o *Outbox) inherit(now Time, cost int) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	w := &o.window
+	w.usual.Served(w.service, 0, cost, flow.Grant{Span: usualSpan})
+	w.earned = w.left(now) + float64(cost)*float64(max(w.span, w.target()))/float64(usualSpan)
+	w.answered = max(w.answered, now)
+}
+
 // withdraw says that a request waits no longer.
 func (o *Outbox) withdraw(cost int) {
 	o.mu.Lock()

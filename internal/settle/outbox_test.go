@@ -485,3 +485,20 @@ func TestAnOutageThatEndsForAnotherGroupFirstIsNotTakenForAnOverload(t *testing.
 		t.Errorf("the writes that waited in the outage were refused, or none was sent: %q", b.lines)
 	}
 }
+
+func TestAGroupTakesItsShareOfTheWindowToAnotherNode(t *testing.T) {
+	s := newStory(t)
+	for range 1000 {
+		s.submit('a', read)
+		s.Served(s.now, s.ticket("n1 GET a"))
+		s.lines = nil
+	}
+	s.narrow()
+	s.Leader(s.now, 2, 4, 2)
+	for range 1000 {
+		s.submit('b', read)
+	}
+	if sent := s.count("n2 GET"); sent != narrowCredit+100 { // a tenth of the usualSpan is its span
+		t.Errorf("the new leader was sent %d reads", sent)
+	}
+}
