@@ -27,10 +27,13 @@ cases() {
 	for clients in 4 200 470; do
 		local small="$shared --clients $clients"
 		local large="$small --value-size 16384 --keys 5000"
+		# So many clients cost more than the nodes do. With smaller nodes, the generator keeps up with a surge.
+		local surging=$small
+		((clients < 470)) || surging="--node-cores $(((node_cores * 3 + 3) / 4)) --clients $clients"
 		for fault in kill freeze; do
-			echo "surge-3C-$fault-${clients}c-384B|$many|overload-$fault --overload 3|$small"
+			echo "surge-3C-$fault-${clients}c-384B|$many|overload-$fault --overload 3|$surging"
 			echo "surge-3C-$fault-${clients}c-16K|$all|overload-$fault --overload 3|$large"
-			echo "surge-10C-$fault-${clients}c-384B|$all|overload-$fault --overload 10|$small"
+			echo "surge-10C-$fault-${clients}c-384B|$all|overload-$fault --overload 10|$surging"
 			echo "surge-10C-$fault-${clients}c-16K|$all|overload-$fault --overload 10|$large"
 			echo "surge-3C-$fault-${clients}c-link|$many|overload-$fault --overload 3|$small --client-link 150"
 			echo "surge-10C-$fault-${clients}c-link|$many|overload-$fault --overload 10|$small --client-link 150"
@@ -116,7 +119,7 @@ cases | awk -F'|' -v pattern="$pattern" '$1 ~ pattern' >"$work/cases"
 
 while read -r setting; do
 	for build in "$verdict" ${BASELINE:+"$BASELINE"}; do
-		[[ $setting == "$shared"* && $setting != *--value-size* ]] && width=$many || width=$all
+		[[ $setting == --node-cores* && $setting != *--value-size* ]] && width=$many || width=$all
 		echo "$setting|$width|$build|closed=2s $setting"
 	done
 done < <(cut -d'|' -f4 "$work/cases" | sort -u | grep .) >"$work/loops"
