@@ -3,9 +3,9 @@ package syntax
 import (
 	"bytes"
 	"errors"
-	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/command"
@@ -15,11 +15,11 @@ import (
 // The program never sees it. No Prefix begins with another. See journal/295-one-tag-for-a-program.md.
 type Prefix []byte
 
-var tagName = regexp.MustCompile(`^[\w.:-]{1,64}$`)
+const tagLetters = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789_.:-"
 
 // ParsePrefix returns that of a tag. The tag has nothing that means anything in a pattern.
 func ParsePrefix(tag string) (Prefix, error) {
-	if !tagName.MatchString(tag) {
+	if tag == "" || len(tag) > 64 || strings.Trim(tag, tagLetters) != "" {
 		return nil, errors.New("a tag has 1 to 64 letters, digits and _.:-")
 	}
 	return Prefix("{" + tag + "}"), nil
