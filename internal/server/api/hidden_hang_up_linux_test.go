@@ -13,16 +13,21 @@ import (
 
 // hangUpUnseen has a client send writes to a stalled group until its own machine takes no more, and close.
 func hangUpUnseen(t *testing.T) *rig {
+	return hangUpBehind(t, 20_000, func(c *conn) bool { return c.MayHaveLeft })
+}
+
+// hangUpBehind sends so many writes of a kilobyte to a group that has stalled, and closes the connection once waited holds.
+func hangUpBehind(t *testing.T, writes int, waited func(*conn) bool) *rig {
 	t.Parallel()
 	r := start(t, func(s *Server) { s.Budget.PerConn = 64 << 10 })
 	r.stall("a", true)
 	c := r.dial()
-	c.flood(times(20_000, "SET a "+strings.Repeat("v", 1000))...)
+	c.flood(times(writes, "SET a "+strings.Repeat("v", 1000))...)
 	eventually(t, "the reader has waited long", func() (long bool) {
 		r.eachConn(func(c *conn) {
 			c.mu.Lock()
 			defer c.mu.Unlock()
-			long = c.MayHaveLeft
+			long = waited(c)
 		})
 		return long
 	})
@@ -65,8 +70,12 @@ func TestAHiddenHangUpEndsTheLeasesOfWritesThatHaveBegun(t *testing.T) {
 	eventually(t, "the lease has ended", func() bool { return l.Client.Seen(l.Sent, arrival.Now()) == lease.Past })
 }
 
+// The node must have stopped reading ahead. Until then the hang-up is on its way behind input that flows, and is not hidden.
 func TestAHiddenHangUpEndsALeaseWithinItsBound(t *testing.T) {
-	l, closed := hangUpUnseen(t).waitingLease(), arrival.Now()
+	r := hangUpBehind(t, 2*mostAhead/1000, func(c *conn) bool {
+		return c.Account.Lookahead > mostAhead-4*stepAhead && c.Unseen() > 2*lease.Beat
+	})
+	l, closed := r.waitingLease(), arrival.Now()
 	time.Sleep(lease.Bound)
 	if l.Client.Seen(l.Sent, arrival.Now()) > closed {
 		t.Error("the lease of a client that has hung up is still renewed")
