@@ -108,3 +108,24 @@ func TestAnImportCopiesLargeCollectionsAndFindsEachDifference(t *testing.T) {
 		same(t, []any{len(old), old[0].([]any)[0], old[0].([]any)[1], old[0].([]any)[3]}, "[1 30-0 bob 4]")
 	})
 }
+
+func TestAnImportNamesTheCollectionsThatItCannotCopyWhole(t *testing.T) {
+	t.Parallel()
+	withEachRedis(t, func(t *testing.T, r importRig) {
+		r.source.expect(nil, "EVAL", "for i = 1, 3000 do redis.call('HSET', 'holds', i, 'ann') end", 0)
+		r.source.expect(int64(1), "HSET", "plain", "a", "b")
+		if r.program == "valkey-server" {
+			r.imports("2 keys copied", r.url)
+			r.source.expect("[1]", "HEXPIRE", "holds", 3600, "FIELDS", 1, 2345)
+			r.fails("1 keys differ", r.url)
+			r.target.expect(int64(1), "DEL", "holds")
+			r.fails("Verdict cannot hold 1 keys", r.url)
+			r.target.expect(int64(1), "DBSIZE")
+		}
+		r.source.do("DEL", "holds")
+		r.source.do("XADD", "orders", 1, "a", strings.Repeat("v", 1<<20))
+		r.source.do("HSET", "named", strings.Repeat("n", 300), strings.Repeat("v", 1<<20-100))
+		r.fails("Verdict cannot hold 2 keys", r.url)
+		r.target.expect(int64(1), "DBSIZE")
+	})
+}

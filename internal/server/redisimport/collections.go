@@ -9,6 +9,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -34,8 +35,33 @@ func (c collection) inRedis(ctx context.Context) store {
 		if err != nil && err != redis.Nil {
 			return nil, c.server.failed(err)
 		}
+		if name == "HSCAN" {
+			return reply, c.checkFieldsLast(ctx, texts(at(reply, 1)))
+		}
 		return reply, nil
 	}
+}
+
+var errExpiringField = errors.New("one of its fields has a time to live")
+
+// checkFieldsLast fails if one of a hash's fields expires, as it can from Redis 7.4 and Valkey 9 on. Each is followed by its value.
+func (c collection) checkFieldsLast(ctx context.Context, pairs []string) error {
+	if len(pairs) == 0 || c.server.fieldsAlwaysLast.Load() {
+		return nil
+	}
+	words := []any{"HPTTL", c.name, "FIELDS", len(pairs) / 2}
+	for pair := range slices.Chunk(pairs, 2) {
+		words = append(words, pair[0])
+	}
+	switch left, err := c.server.Do(ctx, words...).Int64Slice(); {
+	case redis.HasErrorPrefix(err, "unknown command"):
+		c.server.fieldsAlwaysLast.Store(true)
+	case err != nil && err != redis.Nil:
+		return c.server.failed(err)
+	case slices.ContainsFunc(left, func(ms int64) bool { return ms >= 0 }):
+		return errExpiringField
+	}
+	return nil
 }
 
 func (c collection) inVerdict(ctx context.Context, to *client.Client) store {
@@ -77,7 +103,9 @@ func (c collection) keyIn(s store) (*Key, error) {
 }
 
 // cannotBeHeld reports whether err is about the key, and not about a store.
-func cannotBeHeld(err error) bool { return err == errLargeMember || err == errLongTTL }
+func cannotBeHeld(err error) bool {
+	return err == errLargeMember || err == errExpiringField || err == errLongTTL
+}
 
 // eachAtOnce returns what f does for each collection, or its reason why Verdict cannot hold that.
 func eachAtOnce[T any](all []collection, f func(collection) (T, error)) (results []T, refusals []error, err error) {

@@ -100,7 +100,10 @@ func (d *draft) send(ctx context.Context, more ...func() []string) error {
 		cmd.Eval(pieceScript, [][]byte{[]byte(d.key), []byte(d.name)}, args...)
 	})
 	d.commands, d.words, d.bytes, d.sent = nil, 0, 0, true
-	if err == nil && won == 0 {
+	switch reply, _ := errors.AsType[client.ServerError](err); {
+	case strings.HasPrefix(string(reply), "ERR value too large"): // only Verdict knows to the byte what a member takes
+		return errLargeMember
+	case err == nil && won == 0:
 		return errKept
 	}
 	return err

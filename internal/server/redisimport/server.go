@@ -31,6 +31,8 @@ type server struct {
 	first  map[string]string // its INFO, at the start
 	writes writeCounter
 	share  *share // nil outside a Redis Cluster
+
+	fieldsAlwaysLast atomic.Bool // it is known to lack HPTTL
 }
 
 // connect returns a server that the caller must close.
