@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/tallyhoe/verdict/client"
 	"github.com/tallyhoe/verdict/internal/lab/local"
 )
 
@@ -204,4 +206,27 @@ func TestStreamsAreFollowedAndSharedWhileLeadersDie(t *testing.T) {
 	finished.Store(true)
 	do(clients, "ONCE", newID().String(), "XADD", "orders", "*", "n", 0) // which ends the followers' waits
 	reading.Wait()
+}
+
+func TestTheGoClientSendsWritesThatBeginWithNoKey(t *testing.T) {
+	t.Parallel()
+	untimed(t)
+	c := startCluster(t, local.Config{Groups: 4})
+	cl, ctx, node := dialClient(t, c, client.Options{}), bounded(t), dial(t, c.Addrs()[0])
+	words := func(line string) *client.Command {
+		return new(client.Command).Words([]byte("orders"), bytes.Fields([]byte(line))...)
+	}
+	same(t, cl.Do(ctx, words("XGROUP CREATE orders g 0 MKSTREAM")).Won(), true)
+	node.expect("1-0", "XADD", "orders", 1, "seat", "A12")
+	read := words("XREADGROUP GROUP g ann STREAMS orders >")
+	first := cl.Do(ctx, read)
+	for _, o := range []client.Outcome{first, cl.Do(ctx, read, client.WithID(first.ID)), cl.Cancel(ctx, "orders", first.ID)} {
+		if !o.Won() || !bytes.Contains(o.Reply().Body, []byte("A12")) {
+			t.Errorf("got %v, with %q", o, o.Reply().Body)
+		}
+	}
+	if o := cl.Do(ctx, words("XREADGROUP GROUP g ann BLOCK 10 STREAMS orders >")); o.Status != client.Committed || o.Won() || o.Err != nil {
+		t.Errorf("with nothing to read, got %v", o)
+	}
+	node.expect("[1 1-0 1-0 [[ann 1]]]", "XPENDING", "orders", "g")
 }
