@@ -127,6 +127,30 @@ func TestATagSeesOnlyItsOwnKeys(t *testing.T) {
 	exitsWith(t, "--tag: a tag has", "proxy", "--tag", "a}b")
 }
 
+// The client may write those keys again on another connection, long before the flush's lease has lapsed.
+func TestAFlushStopsOnceItsClientHasLeft(t *testing.T) {
+	t.Parallel()
+	untimed(t)
+	cluster := startCluster(t, local.Config{Nodes: 1, Groups: 1})
+	addr := startSidecar(t, cluster, "--tag", "shop").addr
+	leaver, other := dial(t, addr), dial(t, addr)
+	const page = 1000
+	for i := range 3 {
+		other.expect(nil, "EVAL", "for i = 1, ARGV[1] do redis.call('SET', ARGV[2] .. ':' .. i, 1) end", 0, page, i)
+	}
+	leaver.expect(int64(3*page), "DBSIZE")
+
+	node := cluster.Nodes()[0]
+	node.Pause() // so that the hang-up comes before the first page
+	must(t, leaver.begin("FLUSHDB").Conn.(*net.TCPConn).CloseWrite())
+	node.Resume()
+	reply, err := leaver.receive()
+	must(t, err)
+	if left := other.served("DBSIZE").(int64); reply == "OK" || left < 2*page {
+		t.Errorf("the flush gave %v, and left %d keys", reply, left)
+	}
+}
+
 // The libraries have their default settings, but for the lifetimes of locks. The proxy's timeout is one that no failover reaches.
 func TestLibrariesUnderATagOutliveTheirLeader(t *testing.T) {
 	heavy(t)
