@@ -41,6 +41,20 @@ func TestLimitsOfSets(t *testing.T) {
 	}
 }
 
+// To index and sort 240,000 members would hold the shard for longer than an election timeout.
+func TestALargeUnionFailsBeforeItIsWhole(t *testing.T) {
+	g := newGroup()
+	g.fillSet("s", 60_000)
+	for _, line := range []string{"SUNION s", "ZUNION 1 s", "ZINTER 1 s", "ZDIFF 2 s none"} {
+		g.expect(t, line+" -> -ERR too much work: a command or transaction may read…")
+	}
+	g.expect(t, "SUNIONSTORE d s s s s s -> -ERR too much work: a write or transaction may change…", "SINTERCARD 2 s s -> :60000")
+	g.do("SPOP s 11000")
+	if n := strings.Count(g.do("ZUNION 1 s"), "$m"); n != 49_000 {
+		t.Errorf("a union within the limit has %d members", n)
+	}
+}
+
 func TestReplicasPopAlikeAndEachMemberOnce(t *testing.T) {
 	one, other, popped := newGroup(), newGroup(), map[string]bool{}
 	one.fillSet("s", 300)

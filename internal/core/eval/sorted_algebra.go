@@ -160,13 +160,24 @@ func (c *combination) members(t *Tx) (members []Member) {
 			}
 		}
 		if wanted {
-			members = append(members, Member{Name: m.Name, Order: orderOf(score)})
+			members = c.keep(t, members, Member{Name: m.Name, Order: orderOf(score)})
 		}
 		if t.stopped() || c.limit > 0 && int64(len(members)) == c.limit {
 			break
 		}
 	}
 	return members
+}
+
+// keep adds m to the result. To index and sort that takes far longer than to read it, so one that is too large fails before it is whole.
+func (c *combination) keep(t *Tx, members []Member, m Member) []Member {
+	if !c.counts {
+		t.chargeForReads(searchReads)
+	}
+	if c.stores {
+		t.mayChange(len(members) + 1)
+	}
+	return append(members, m)
 }
 
 func (c *combination) union(t *Tx) (members []Member) {
@@ -181,7 +192,7 @@ func (c *combination) union(t *Tx) (members []Member) {
 				members[i].Order = orderOf(c.aggregate(scoreOf(members[i]), input.score(m)))
 			} else {
 				places[string(m.Name)] = len(members)
-				members = append(members, Member{Name: m.Name, Order: orderOf(input.score(m))})
+				members = c.keep(t, members, Member{Name: m.Name, Order: orderOf(input.score(m))})
 			}
 		}
 	}

@@ -164,11 +164,11 @@ func xautoclaim(t *Tx, args [][]byte) value.Value {
 	})
 }
 
-// takeFrom takes or drops up to count entries, and looks at ten times as many.
+// takeFrom takes or drops up to count entries, and looks at up to ten times as many.
 func (c *claim) takeFrom(g *consumerGroup, start entryID, count int64) value.Value {
 	var next entryID
 	var gone []byte
-	looks := 10 * count
+	looks := min(10*count, 4*maxPortion) // more would pass the limit on reads
 	for _, p := range slices.Collect(atMost(looks+1, g.pendingBetween(start, maxEntryID, nil))) {
 		if looks == 0 || count == 0 || c.isFull() || g.t.stopped() {
 			next = p.id

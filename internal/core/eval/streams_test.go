@@ -158,3 +158,13 @@ func TestAnAppendTrimsOnlyWhatEveryGroupHasAcknowledged(t *testing.T) {
 	add(1)
 	g.expect(t, "XLEN s -> :50")
 }
+
+func TestAClaimThatFindsNothingIdleStopsInTime(t *testing.T) {
+	g := newGroup()
+	g.fillStream("s", 45_000, 1)
+	g.do("XGROUP CREATE s g 0")
+	for range 11 {
+		g.do("XREADGROUP GROUP g c STREAMS s >")
+	}
+	g.expect(t, "XAUTOCLAIM s g d 60000 0 COUNT 9999 -> [$16385-0 [] []]")
+}
