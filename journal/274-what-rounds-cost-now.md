@@ -20,7 +20,7 @@ All runs had five nodes and the generator on a quiet 32-core machine, with fsync
 The one call moves some work to the kernel's own threads, which only the second column counts. With 64 groups, node checks gain less than the noise: in the profile, checks fell from 0.6 µs an operation to 0.1.
 Two more changes were seen only in profiles: reading the time since boot once a millisecond (1.7%), and a loop over an entry's writes that does not allocate (1%).
 
-Tried and not kept, one run each: three or seven shards (4.9 and 5.3 cores, against 4.8 and 5.0), and a further loop after 0.5 ms (6.2). At the peak, rounds of 0.25 ms, writes with every third intake, and seven shards were within 4% of each other.
+Tried and not kept, one run each: three or seven shards (4.9 and 5.3 cores, against 4.8 and 5.0), and a further loop after 0.5 ms (6.2). At the peak, rounds of 0.25 ms, writes with every third intake, and seven shards did 3.05, 2.97 and 2.88M a second, and the usual settings 2.50 just before them, or 2.99 without the shared sync. We take that for drift of the host, and changed nothing.
 
 ## Against 1b9dac7c
 
@@ -41,7 +41,7 @@ The two ran in turn. The new build, 06c70276, also has other work since that rel
 
 The host stole 2.6 and 1.1 cores in the first pair at the peak. The faults were at 240,000 a second, and three are too few to tell 31 ms from 37.
 
-With 470 clients, one profile of each: rounds, peers' frames and sockets, the log and waking took 13.3 µs an operation at ec79676d, and take 9.2. That includes the clients' new homes, whose reads need more messages between nodes.
+With 470 clients, one profile of each: rounds, peers' frames and sockets, the log and waking took 13.1 µs an operation at ec79676d, and take 9.2. That includes the clients' new homes, whose reads need more messages between nodes.
 
 ## What limits it now
 
