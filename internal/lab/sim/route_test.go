@@ -132,3 +132,14 @@ func TestTheFollowerThatAnswersFirstIsTriedAsASecondRelay(t *testing.T) {
 		s.must(false, "the origin finds its way")
 	})
 }
+
+// A starved leader stays in office for two timeouts after a cut. Only a node without a replica can tell its side of the next one.
+func TestVerdictsCrossABridgeWhileAStarvedLeaderIsStillInOffice(t *testing.T) {
+	tell(t, 5, func(s *stage) {
+		s.reportStarvation()
+		s.lasting(s.part([]*node{s.leader, s.a}, []*node{s.b, s.c, s.d}))
+		writes := []*call{s.once(s.leader, s.incr(0)), s.once(s.a, s.incr(0))}
+		s.successor()
+		s.promisedVerdicts(s.latestElection(), writes...)
+	})
+}
