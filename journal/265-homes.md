@@ -44,9 +44,9 @@ Gathering saves a fifth of the packets, but its gain in rate is within the range
 | 15 nodes and 150 clients: leaders | 600, 649, 662 | 38, 40, 41 | 15.4, 15.8, 15.4 | 77, 76, 77 |
 | …by default | 674, 668, 695 | 41, 41, 42 | 13.2, 14.3, 13.8 | **83, 89, 84** |
 
-Without homes the client takes more time than that of 1b9dac7c. I did not find which change since then did that. 45 machines were not run.
+Without homes the client took more time there than that of 1b9dac7c, and I did not find why. With 94 clients on six cores it did not: 15.2, 15.3 and 16.7 µs, against 16.4, 16.1 and 17.4. 45 machines were not run.
 
-At 240,000 a second, each of 470 clients has about five calls in flight. Forced homes then saved no core (12.3, 12.4, 12.0 against 11.9, 12.5, 12.2), and added 2 ms to the median. That is just below the number from which homes begin.
+At 240,000 a second, each of 470 clients has about five calls in flight. Forced homes then saved no core (12.3, 12.4, 12.0 against 11.9, 12.5, 12.2), and added 2 ms to the median. That is just below the six from which homes begin, so clients near that number may pay the 2 ms for nothing.
 
 ## Faults
 
@@ -59,4 +59,9 @@ At 240,000 a second, each of 470 clients has about five calls in flight. Forced 
 
 The 213 did not come again, and I do not know its cause. **A lossy node costs more with homes:** the p99 stays near 50 ms against 33. I suspected that clients came back to it, but a trace shows it avoided throughout. The usual p99 was 24 against 18, so the further hop may be all of it.
 
+With 70 clients and 40,000 a second, eight faults of `cut-peers` had slowest writes of 96 to 176 ms with homes (median 121), and 91 to 134 without (118). A ninth, with homes and a recorded history, had **215**.
+Histories passed under `kill`, `freeze`, `cut` and `cut-peers` with homes, and under `kill`, `freeze` and `cut-zone` with bundles and a zone.
+
 The simulator has a script `homes`, in which Go clients and proxies use homes or a zone. In 1,000 seeds, 16,042 writes and 6,757 reads went to one, and 1,255 and 477 were then sent elsewhere. One of the three Go clients of `chaos` always uses homes.
+
+No test was removed. `chaos` had two Go clients, so a third of its library's buyers have moved to the new one. The simulator's other scripts use no homes.
