@@ -117,7 +117,7 @@ func TestAnImportNamesTheCollectionsThatItCannotCopyWhole(t *testing.T) {
 		if r.program == "valkey-server" {
 			r.imports("2 keys copied", r.url)
 			r.source.expect("[1]", "HEXPIRE", "holds", 3600, "FIELDS", 1, 2345)
-			r.fails("1 keys differ", r.url)
+			r.fails(`"holds": one of its fields has a time to live`, r.url) // the copy or the comparison finds it, by the order of the scan
 			r.target.expect(int64(1), "DEL", "holds")
 			r.fails("Verdict cannot hold 1 keys", r.url)
 			r.target.expect(int64(1), "DBSIZE")

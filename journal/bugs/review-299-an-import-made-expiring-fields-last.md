@@ -6,7 +6,7 @@
 
 **Cause.** Verdict's fields do not expire, and `HSCAN` does not tell that Redis's do. The copy and the comparison share one walk, so both missed it.
 
-**Fix.** Each page of a hash is followed by `HPTTL`, unless the source lacks that command. A hash with such a field is `not copied`, or `differs` if Verdict has it already.
+**Fix.** Each page of a hash is followed by `HPTTL`, unless the source lacks that command. A hash with such a field is `not copied`. If Verdict has it already, the comparison may be the first to notice, and says `differs`.
 
 **Cost.** One more round trip for each page, from Redis 7.4 and Valkey 9 on. It was not timed.
 
