@@ -23,7 +23,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/lab/local"
 )
 
-var valkeyPipelines = flag.Int("valkey-pipelines", 20, "how many pipelines on collections a node gets, and then a proxy")
+var valkeyPipelines = flag.Int("valkey-pipelines", 10*family.Types, "how many pipelines on collections a node gets, and then a proxy")
 
 // receiveTree is receive, but it keeps every type of RESP apart. A null is "_", with the type that RESP2 gave it as its text.
 func (c *conn) receiveTree() (family.Reply, error) {
@@ -306,7 +306,7 @@ func TestCollectionsFollowTheirModelWhileLeadersDie(t *testing.T) {
 		})
 	}
 	progress := func() {
-		enough := answers.Load() + 300
+		enough := answers.Load() + 150*int64(family.Types)
 		eventually(t, "commands are answered", func() bool { return answers.Load() > enough })
 	}
 	for range 3 {
@@ -325,7 +325,7 @@ func TestCollectionsFollowTheirModelWhileLeadersDie(t *testing.T) {
 		h.Ops = append(h.Ops, c.ops...)
 	}
 	for _, r := range check.Run(h, check.Options{}).Results {
-		if r.Violations+r.Undecided > 0 || r.Check == check.Collections && r.Cases < 1800 {
+		if r.Violations+r.Undecided > 0 || r.Check == check.Collections && r.Cases < 900*family.Types {
 			t.Errorf("seed %d, %v: %d cases, %d violations, %d undecided: %.3000q", seed, r.Check, r.Cases, r.Violations, r.Undecided, r.Evidence)
 		}
 	}

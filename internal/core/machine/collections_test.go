@@ -73,11 +73,12 @@ func dumpAll(g family.Generator, s *kv.State) (all []byte) {
 }
 
 // The leader applies up to 30 entries late. A third state is built from a snapshot and deltas, each copied while writes go on.
+// The last seeds draw what depends on the clock or on chance, which a forecast must get right too.
 func TestCollectionsAreForecastAndSaved(t *testing.T) {
-	for seed := range uint64(8) {
+	for seed := range uint64(12) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			g := family.Generator{Rand: rand.New(rand.NewPCG(seed, 0)), Keys: family.KeysWith("a"), Odd: true, Lifetimes: []int64{5, 60}}
+			g := family.Generator{Rand: rand.New(rand.NewPCG(seed, 0)), Keys: family.KeysWith("a"), Odd: seed < 8, Lifetimes: []int64{5, 60}}
 			tw, now := newTwin(t), int64(epoch)
 			propose := func(writes int) {
 				now += g.Int64N(5)
@@ -98,7 +99,7 @@ func TestCollectionsAreForecastAndSaved(t *testing.T) {
 			}
 			var chunks [][]byte
 			for range 5 {
-				for range 60 {
+				for range 30 * family.Types {
 					propose(g.IntN(12))
 				}
 				s := tw.leader.KV
@@ -133,7 +134,7 @@ func TestCollectionsAreForecastAndSaved(t *testing.T) {
 func TestAWrongEstimateOfACollectionHarmsNothing(t *testing.T) {
 	g := family.Generator{Rand: rand.New(rand.NewPCG(1, 0)), Keys: family.KeysWith("a"), Lifetimes: []int64{3600_000}}
 	s := newSolo(cluster.NewestLevel)
-	for range 400 {
+	for range 200 * family.Types {
 		for range 6 {
 			s.propose(s.entry(collectionWrite(g)))
 			s.forecast.overlay.GiveUp()

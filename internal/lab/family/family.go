@@ -42,6 +42,9 @@ type Command struct {
 // All has every family.
 var All = []*Family{keys, hashes, sortedSets, streams, sets, bitmaps}
 
+// Types is how many of them have keys of their own. A test draws so many times its commands for one, so that a new type takes none from the others.
+var Types = len(All) - 1
+
 // Lookup returns the command with that name, in upper case. Its Run is nil if there is none.
 func Lookup(name string) Command {
 	for _, f := range All {
@@ -64,7 +67,7 @@ type Generator struct {
 
 // KeysWith returns two keys for each type, with the given tag.
 func KeysWith(tag string) (keys []string) {
-	for i := range 2 * (len(All) - 1) {
+	for i := range 2 * Types {
 		keys = append(keys, fmt.Sprintf("{%s}c%d", tag, i))
 	}
 	return keys
@@ -78,7 +81,7 @@ func IsKey(key string) bool { return keyForm.MatchString(key) }
 // Command draws one. Each key mostly gets the commands of one type, so that collections can grow.
 func (g Generator) Command() []string {
 	key := g.IntN(len(g.Keys))
-	f := All[1+key%(len(All)-1)]
+	f := All[1+key%Types]
 	if g.IntN(12) == 0 {
 		f = oneOf(g.Rand, All...)
 	}
@@ -93,7 +96,7 @@ func (g Generator) Command() []string {
 
 // Expand fills in a form of f, whose first key is given.
 func (g Generator) Expand(f *Family, form, key string) (args []string) {
-	kind := max(slices.Index(g.Keys, key), 0) % (len(All) - 1)
+	kind := max(slices.Index(g.Keys, key), 0) % Types
 	for word := range strings.FieldsSeq(form) {
 		switch draw := f.Words[word]; {
 		case word == "key":
@@ -104,7 +107,7 @@ func (g Generator) Expand(f *Family, form, key string) (args []string) {
 			others := slices.DeleteFunc(slices.Clone(g.Keys), func(k string) bool { return k == args[len(args)-1] })
 			args = append(args, oneOf(g.Rand, others...))
 		case word == "alike": // a key that mostly has the type of the first
-			args = append(args, g.Keys[(kind+g.IntN(2)*(len(All)-1))%len(g.Keys)])
+			args = append(args, g.Keys[(kind+g.IntN(2)*Types)%len(g.Keys)])
 		case word == "lifetime":
 			args = append(args, fmt.Sprint(oneOf(g.Rand, g.Lifetimes...)))
 		case draw != nil:
