@@ -60,6 +60,7 @@ func (v volume) cutPower(nodes []*local.Node) {
 // The tests below cannot tell whether the log's writes are synced: those go past the page cache, into blocks that
 // their files already have. These writes lengthen their files, which only a sync makes last.
 func TestAPairOfWritesOutlastsAPowerCut(t *testing.T) {
+	mark.Large(t)
 	v := newVolume(t)
 	var writes [2]vfs.Write
 	names := [2]string{filepath.Join(v.dir, "batch"), filepath.Join(v.dir, "copy")}
