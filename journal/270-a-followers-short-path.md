@@ -26,3 +26,6 @@ A commit that comes with a read index joins the appends that are waiting, so a f
 Every seed runs it, and a planted bug that acknowledges before the sync is caught by `durable-ack`. Another, which compares only the index, was caught by nothing, and rightly: a follower that has applied an entry of this term has no others after it.
 
 `TestARemovedNodeWithAnOldDiskServesNothingStale` failed with the new timing. It promotes a learner as soon as that is trusted, and the leader learnt so only with the next heartbeat. The learner now tells it at once. The test is unchanged.
+
+`TestACommandInTheGeneralFormWorksEverywhere` then failed. It asks a follower, which has just passed on `committed`, about that ID's attempts in an earlier term. The follower had yet to apply the write, and said `not-applied`.
+That is true of that term, but it had always given the outcome. A question now has the follower apply what it has put off. The test is unchanged.

@@ -413,7 +413,7 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [guards-4. `import` showed Redis's password in the process list](guards-4-a-password-in-the-process-list.md)
 - [guards-5. The proxy took only a certificate that was marked as a node's](guards-5-a-proxy-needed-a-nodes-certificate.md)
 - [guards-6. Another site's page started profiles on a default node](guards-6-a-page-started-profiles.md) **open**
-- [guards-7. A backup that was taken in mid-sale restored half carts](guards-7-a-restore-left-half-carts.md) **open**
+- [guards-7. A backup that was taken in mid-sale restored half carts](guards-7-a-restore-left-half-carts.md)
 - [guards-8. One command of a writer made snapshots and backups unloadable](guards-8-one-command-made-snapshots-unloadable.md)
 - [guards-9. A transaction of PEXPIREs made a healthy cluster say `unknown`](guards-9-deadlines-made-the-feed-copy-gigabytes.md)
 - [guards-10. An encoded WATCH escaped the limit of 1,024 keys](guards-10-an-encoded-watch-had-no-limit.md)
