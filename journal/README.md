@@ -259,4 +259,5 @@ Models wrote and checked all of it. An entry describes the code of its time, and
 - [293. Importing collections](293-importing-collections.md)
 - [294. Clients that would cache](294-clients-that-would-cache.md)
 - [295. One tag for a program](295-one-tag-for-a-program.md)
+- [299. A review of streams, sets, imports and tags](299-a-review-of-streams-sets-and-tags.md)
 - [296. A review of carts and rows of seats](296-a-review-of-carts-and-rows.md)

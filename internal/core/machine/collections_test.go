@@ -76,6 +76,9 @@ func dumpAll(g family.Generator, s *kv.State) (all []byte) {
 // The last seeds draw what depends on the clock or on chance, which a forecast must get right too.
 func TestCollectionsAreForecastAndSaved(t *testing.T) {
 	for seed := range uint64(12) {
+		if testing.Short() && seed%8 > 1 { // one of each kind, for the race detector
+			continue
+		}
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			g := family.Generator{Rand: rand.New(rand.NewPCG(seed, 0)), Keys: family.KeysWith("a"), Odd: seed < 8, Lifetimes: []int64{5, 60}}
