@@ -14,3 +14,5 @@ Every write that waited through the outage has had that time in which to learn i
 The first version counted a pause of the process as unbroken service, and so freed the floor too soon. Seeds 134 and 217 then showed `EXPIRED` for a write that had waited through the pause. It was never released.
 
 Some lag must stay: a write that is resent just after an outage looks like a new one with an old ID. A floor that lags keeps more outcomes, so it never let a write run twice.
+
+The plan `copies` still raises this alarm, though the manual is kept: see [journal 298](../298-a-review-of-the-critical-path.md#still-open).
