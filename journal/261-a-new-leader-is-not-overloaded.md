@@ -23,3 +23,8 @@ Also:
 |---|---|
 | A moved overload also cleared the successor's own older backlog | Only 69 to 76% of the writes that a failover caught committed. |
 | Sending those writes first, or clearing a round later, to mend that | No gain. |
+
+## On five servers again
+
+Four kills refused nothing, and no verdict was late. But a cold client still sent its 440 holds at once, and had 2,015 sheds in half a second.
+So a shed now takes back what the window was given on trust. **That has only a unit test, and no run on machines.** One request at a time until the node serves was built too, and failed two tests that keep the allowance.

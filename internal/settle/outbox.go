@@ -191,6 +191,8 @@ func (o *Outbox) post(now Time, p posting) (ready bool) {
 		if p.served > 0 {
 			o.window.overloaded = o.overloaded(now)
 			o.window.served(now, p.took, o.unexplainedWait(now), p.served)
+		} else {
+			o.window.shed()
 		}
 		j.answers, j.served = j.answers+1, j.served+p.served
 		if p.shed || o.window.saturated() {

@@ -502,3 +502,19 @@ func TestAGroupTakesItsShareOfTheWindowToAnotherNode(t *testing.T) {
 		t.Errorf("the new leader was sent %d reads", sent)
 	}
 }
+
+func TestANewLeaderThatShedsIsTrustedNoLonger(t *testing.T) {
+	s := newStory(t)
+	s.allow(narrowCredit, 0)
+	for range 200 {
+		s.submit('a', read)
+	}
+	s.Leader(s.now, 2, 4, 2)
+	if sent := s.count("n2 GET"); sent != 200 {
+		t.Fatalf("the new leader was sent %d reads", sent)
+	}
+	s.Shed(s.now, s.ticket("n2 GET a"))
+	if credit := s.FlowState(s.now).Credit; credit != narrowCredit {
+		t.Errorf("the window is %d", credit)
+	}
+}

@@ -79,6 +79,10 @@ func (w *window) served(now Time, took, backlog time.Duration, cost int) {
 	w.usual.Served(w.service, 0, cost, flow.Grant{Span: usualSpan})
 }
 
+// shed notes that the node has turned a request away. The window loses what it was given
+// on trust, and keeps what the node has usually served. Otherwise all would be sent again at once.
+func (w *window) shed() { w.earned = min(w.earned, float64(w.servesIn(max(w.span, w.target())))) }
+
 // admits reports whether a request may join so much. It may pass the limit. But half of it must fit if the node is saturated
 // and has something already: one large write too many from each of hundreds of clients would be a long queue.
 func (w *window) admits(now Time, outstanding, cost int) bool {
