@@ -37,6 +37,7 @@ type Call struct {
 	first      bool  // it goes before those that wait for credit
 	unleased   bool  // its write has REQ, and may follow one with ONCE
 	tag        int64 // its number on a tagged connection, or 0
+	turn       int64 // among its connection's writes with ONCE
 	one        [1]request.Request
 
 	cost          int   // as charged to the connection
@@ -106,7 +107,7 @@ func (k *Call) isLike(other *Call) bool {
 func (k *Call) Finished(r *request.Request) {
 	p := k.pipeline
 	if k.once && r == k.Request() && k.Slot != NoSlot && !r.Skipped && !decided(r) {
-		p.openIDs.add(r.Group, k.Slot, r.ID) // here, before the Cluster goes on to the next write
+		p.openIDs.add(r.Group, k.Slot, k.openID()) // here, before the Cluster goes on to the next write
 	}
 	k.handBack()
 }

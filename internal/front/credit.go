@@ -51,7 +51,7 @@ func (p *Pipeline) refuseForLoad(k *Call) {
 		k.form = overloadedForm
 	}
 	if k.once {
-		p.LeaveOpen(k.Slot, k.Request().ID)
+		p.leaveOpen(k.Slot, k.openID())
 	}
 	p.env.Gate.shed.Add(1)
 	k.Slot, k.Values, k.Reserve = NoSlot, 0, 0

@@ -1,6 +1,7 @@
 package front
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -29,7 +30,9 @@ const (
 
 // openIDs is one connection's. The Cluster's goroutines add to it.
 type openIDs struct {
-	used bool // the connection has begun a write with ONCE; only the pipeline touches this
+	// Only the pipeline touches these.
+	used  bool  // the connection has begun a write with ONCE
+	turns int64 // how many of those it has read
 
 	mu        sync.Mutex
 	bySlot    map[int]slotIDs
@@ -39,8 +42,26 @@ type openIDs struct {
 }
 
 type slotIDs struct {
-	ids        []outcome.ID // oldest first
-	cancelling int          // others, whose cancellations are under way
+	ids        []openID // by their turns
+	cancelling int      // others, whose cancellations are under way
+}
+
+// An openID has the turn of its first copy, however often it is left open. Otherwise a later write that is sent again could pass it.
+type openID struct {
+	outcome.ID
+	turn int64
+}
+
+func (o *openIDs) nextTurn() int64 {
+	o.turns++
+	return o.turns
+}
+
+// A cancellation is the request that cancels an open ID.
+type cancellation struct {
+	request.Request
+	from *openIDs
+	turn int64
 }
 
 // A guard is a [lease.Revocable] for the writes that one connection has under way to one group.
@@ -64,7 +85,7 @@ func decided(r *request.Request) bool {
 }
 
 // add notes an ID that is left open, and revokes the leases of its group.
-func (o *openIDs) add(g cluster.GroupID, slot int, id outcome.ID) {
+func (o *openIDs) add(g cluster.GroupID, slot int, id openID) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if int(g) < len(o.guards) && o.guards[g] != nil {
@@ -76,7 +97,8 @@ func (o *openIDs) add(g cluster.GroupID, slot int, id outcome.ID) {
 		return
 	}
 	s := o.bySlot[slot]
-	s.ids = append(s.ids, id)
+	at, _ := slices.BinarySearchFunc(s.ids, id, func(a, b openID) int { return cmp.Compare(a.turn, b.turn) })
+	s.ids = slices.Insert(s.ids, at, id)
 	o.count.Add(1)
 	o.put(slot, s)
 }
@@ -92,10 +114,11 @@ func (o *openIDs) put(slot int, s slotIDs) {
 	}
 }
 
-// Finished implements [request.Owner] for the cancellations. An ID that is still ahead of its group is dropped: those after it in its pipeline are too.
-func (o *openIDs) Finished(r *request.Request) {
+// Finished implements [request.Owner]. An ID that is still ahead of its group is dropped: those after it in its pipeline are too.
+func (c *cancellation) Finished(r *request.Request) {
+	o := c.from
 	if !decided(r) && r.Outcome.Status != outcome.Ahead {
-		o.add(r.Group, int(r.Slot), r.ID)
+		o.add(r.Group, int(r.Slot), openID{r.ID, c.turn})
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -106,6 +129,12 @@ func (o *openIDs) Finished(r *request.Request) {
 
 // LeaveOpen is for a write with ONCE that is refused before it has a call. Its slot may be NoSlot, if that is not known.
 func (p *Pipeline) LeaveOpen(slot int, id outcome.ID) {
+	p.leaveOpen(slot, openID{id, p.openIDs.nextTurn()})
+}
+
+func (k *Call) openID() openID { return openID{k.Request().ID, k.turn} }
+
+func (p *Pipeline) leaveOpen(slot int, id openID) {
 	if p.tagged {
 		return
 	}
@@ -132,7 +161,8 @@ func (p *Pipeline) guardOrder(k *Call) bool {
 	defer o.mu.Unlock()
 	s, blocked := o.bySlot[k.Slot], p.blind || o.forgotten.has(r.Group)
 	earlier := len(s.ids)
-	if i := slices.Index(s.ids, r.ID); i >= 0 { // it is sent again, so those after it may be too
+	if i := slices.IndexFunc(s.ids, func(id openID) bool { return id.ID == r.ID }); i >= 0 { // it is sent again, so those after it may be too
+		k.turn = min(k.turn, s.ids[i].turn)
 		s.ids, earlier = slices.Delete(s.ids, i, i+1), i
 		o.count.Add(-1)
 		o.put(k.Slot, s)
@@ -145,9 +175,11 @@ func (p *Pipeline) guardOrder(k *Call) bool {
 		p.MustEnd = true
 	default:
 		for _, id := range s.ids[:earlier] {
-			p.batch = append(p.batch, &request.Request{
-				Kind: request.Write, Group: r.Group, Slot: int16(k.Slot), Source: p.ID, Owner: o, ID: id, Write: command.NewVoid(outcome.Cancelled), Waited: k.Waited(),
-			})
+			c := &cancellation{from: o, turn: id.turn}
+			c.Request = request.Request{
+				Kind: request.Write, Group: r.Group, Slot: int16(k.Slot), Source: p.ID, Owner: c, ID: id.ID, Write: command.NewVoid(outcome.Cancelled), Waited: k.Waited(),
+			}
+			p.batch = append(p.batch, &c.Request)
 		}
 		s.ids, s.cancelling = s.ids[earlier:], s.cancelling+earlier
 		o.count.Add(-int32(earlier))

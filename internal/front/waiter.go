@@ -261,7 +261,7 @@ func (p *Pipeline) endWait(k *Call) {
 func (p *Pipeline) giveEmpty(k *Call) {
 	w := k.waiter
 	if k.once {
-		p.LeaveOpen(k.Slot, k.Request().ID)
+		p.leaveOpen(k.Slot, k.openID())
 	}
 	reply, _ := value.Cut(w.empty)
 	k.state, k.form = answered, func(dst []byte, k *Call) []byte {

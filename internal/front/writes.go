@@ -26,6 +26,9 @@ func (p *Pipeline) StartWrite(k *Call, a Attempt) {
 	r.Kind, r.Group, r.Write = request.Write, p.GroupOf(k.Slot), k.Buf
 	r.ID, r.FailFast, r.Term, r.Since = a.ID, a.FailFast, a.Term, a.Since
 	p.openIDs.used = p.openIDs.used || (a.Once || k.once) && !p.tagged
+	if a.Once || k.once {
+		k.turn = p.openIDs.nextTurn()
+	}
 	switch {
 	case a.Once:
 		r.Lease, k.form, k.once = p.newLease(), onceForm, true

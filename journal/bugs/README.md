@@ -571,5 +571,6 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [resend-1. A copy of a committed transaction got `EXECABORT`](resend-1-a-false-execabort.md)
 - [resend-2. A resent pipeline of `ONCE` can change its order](resend-2-a-resent-pipeline-changes-its-order.md)
 - [resend-3. Two more false `EXECABORT`s](resend-3-two-more-false-execaborts.md)
+- [resend-4. An ID that was left open twice lost its place](resend-4-an-id-lost-its-place.md)
 - [review-299. An import made expiring fields last for ever](review-299-an-import-made-expiring-fields-last.md)
 - [bridge-1. A starved leader's side looked for no relay](bridge-1-a-starved-leader-looked-for-no-relay.md)

@@ -22,6 +22,25 @@ func (r *rig) answerAll(o outcome.Outcome) {
 	})
 }
 
+// leaveInDoubt sends writes of the key k in one round, and has them end as unknown.
+func (r *rig) leaveInDoubt(c *client, writes ...string) {
+	before := r.get(&r.submitted)
+	r.stall("k", true)
+	c.send(writes...)
+	r.waitSubmitted(before + len(writes))
+	r.with(func() { // in their order, as a node tells
+		for _, lane := range r.lanes {
+			for _, w := range lane {
+				w.Outcome = cutOff
+				w.Owner.Finished(w)
+			}
+		}
+		clear(r.lanes[:])
+	})
+	c.want(times(len(writes), "-UNKNOWN …")...)
+	r.stall("k", false)
+}
+
 func TestAResentPipelineKeepsItsOrder(t *testing.T) {
 	t.Parallel()
 	held, sold := "ONCE "+testID(1)+" SET k held", "ONCE "+testID(2)+" SET k sold"
@@ -59,24 +78,22 @@ func TestRefusedCopiesMayBeSentAgainOnTheirConnection(t *testing.T) {
 	t.Parallel()
 	r := start(t)
 	c, pipeline := r.dial(), []string{"ONCE " + testID(1) + " APPEND k a", "ONCE " + testID(2) + " APPEND k b"}
-	r.answerAll(cutOff)
-	r.stall("k", true)
-	c.send(pipeline...)
-	r.waitSubmitted(2)
-	r.with(func() { // in their order, as a node tells
-		for _, lane := range r.lanes {
-			for _, w := range lane {
-				w.Outcome = cutOff
-				w.Owner.Finished(w)
-			}
-		}
-		clear(r.lanes[:])
-	})
-	c.want("-UNKNOWN …", "-UNKNOWN …")
-	r.answerAll(outcome.Outcome{})
-	r.stall("k", false)
+	r.leaveInDoubt(c, pipeline...)
 	c.send(pipeline...)
 	c.want("1", "2")
+}
+
+// An outage can outlast the first write of a second copy too. That ID must stay ahead of those that first came after it.
+func TestAnIDThatIsLeftOpenTwiceKeepsItsPlace(t *testing.T) {
+	t.Parallel()
+	r := start(t)
+	c, held, sold := r.dial(), "ONCE "+testID(1)+" SET k held", "ONCE "+testID(2)+" SET k sold"
+	r.leaveInDoubt(c, held, sold)
+	r.leaveInDoubt(c, held)
+	c.expect(sold, "OK")
+	again := r.dial()
+	again.send(held, sold, "GET k")
+	again.want("-NOTAPPLIED cancelled", "OK", "sold")
 }
 
 func TestAWriteBehindOneInDoubtLosesItsLease(t *testing.T) {
