@@ -37,4 +37,4 @@ The 55 late calls had no answer for 1.0 to 1.2 s. They were not traced. The slow
 
 Under the race detector and beside busy loops, TestAHiddenHangUpEndsALeaseWithinItsBound failed in 7 of 20 runs at ec79676d. Its client was last seen 5 to 12 ms after it had closed.
 The test is older than reading ahead. Its 20 MB now fit in the lookahead, so the client could close while the node was still taking its input, and the hang-up was only on its way.
-It now sends twice what the lookahead holds, and closes once the node has stopped reading. Its assertion is the same. It passed 20 of 20 such runs, and fails if a client out of sight is taken to be there. No second model has checked this change.
+It now sends twice what the lookahead holds, and closes once the node has stopped reading. Its assertion is the same. It passed 20 of 20 such runs, and fails if a client out of sight is taken to be there. [Entry 300](300-a-review-of-connections-and-changed-tests.md) has a second model's check.

@@ -263,3 +263,4 @@ Models wrote and checked all of it. An entry describes the code of its time, and
 - [299. A review of streams, sets, imports and tags](299-a-review-of-streams-sets-and-tags.md)
 - [296. A review of carts and rows of seats](296-a-review-of-carts-and-rows.md)
 - [298. A review of the critical path](298-a-review-of-the-critical-path.md)
+- [300. A review of connections, and of changed tests](300-a-review-of-connections-and-changed-tests.md)
