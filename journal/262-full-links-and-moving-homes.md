@@ -16,7 +16,7 @@ Rounds took 474 ms, and the windows held about twenty times what the buffer does
 | Eight times the mean | 32 | 893 | 0.7 |
 
 **None meets the promise.** A reply waits in a socket only once packets are being lost. And jitter makes replies wait too: with twice the mean, 16 KiB values had 153 refusals at 80%, against none.
-So the node reports the plain mean. That was not measured on a quiet host.
+So the node reports the plain mean. It left 246 to 339 late ([the results](../results/overload.md)).
 
 ## Late verdicts without a full link
 

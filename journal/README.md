@@ -240,6 +240,7 @@ Models wrote and checked all of it. An entry describes the code of its time, and
 - [260. Packets are no queue](260-packets-are-no-queue.md)
 - [261. A new leader is not overloaded](261-a-new-leader-is-not-overloaded.md)
 - [262. Full links, moving homes, and late verdicts](262-full-links-and-moving-homes.md)
+- [263. Where the table of overload stands](263-where-the-table-stands.md)
 - [265. Homes](265-homes.md)
 - [266. A client's reads of a group as one request](266-bundles.md)
 - [267. Reading in the zone](267-reading-in-the-zone.md)
