@@ -63,7 +63,15 @@ func (ad *admitter) admitEmpty(ctx context.Context, app application) (admission,
 	if err != nil {
 		return admission{Wait: err.Error()}, nil
 	}
-	return admission{Map: ad.published()}, nil
+	return admissionBy(ad.published(), n), nil
+}
+
+// admissionBy answers n's application, which has been committed. If the read after that commit has failed, m is still the map from before.
+func admissionBy(m *cluster.Map, n cluster.Node) admission {
+	if listed, _ := m.Named(n.Name); listed.Folder != n.Folder {
+		return admission{Wait: errPlacementDown.Error()}
+	}
+	return admission{Map: m}
 }
 
 // replaces reports whether m lists another folder under n's name.

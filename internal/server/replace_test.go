@@ -119,6 +119,15 @@ func TestApplyingAtEveryMemberReplacesAFolderAtMostOnce(t *testing.T) {
 	}
 }
 
+func TestAMapThatLacksTheApplicantIsNoAdmission(t *testing.T) {
+	applicant := cluster.Node{Name: "n1", Folder: "new"}
+	for listed, admits := range map[cluster.Node]bool{{Name: "n2", Folder: "other"}: false, {Name: "n1", Folder: "old"}: false, applicant: true} {
+		if a := admissionBy(&cluster.Map{Nodes: []cluster.Node{listed}}, applicant); (a.Map != nil) != admits || (a.Wait == "") != admits {
+			t.Errorf("with %+v listed, got %+v", listed, a)
+		}
+	}
+}
+
 func TestStatusShowsAMemberThatWouldNotJoinAgain(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 4)

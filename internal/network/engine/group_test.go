@@ -33,10 +33,12 @@ func TestAClientsGroupsShareANodesWindow(t *testing.T) {
 
 func TestAWriteIsKnownToEndAHoldByItsForm(t *testing.T) {
 	for text, want := range map[string]bool{
-		"SET seat sold IFEQ ann": true,
-		"delifeq seat ann":       true,
-		"CLAIM pool ann":         true,
-		"UNRESERVE pool ann":     true,
+		"SET seat sold IFEQ ann":   true,
+		"delifeq seat ann":         true,
+		"CART CONFIRM c {a}1 seat": true,
+		"CART REFUND c":            true,
+		"CLAIM pool ann":           true,
+		"UNRESERVE pool ann":       true,
 		"TXN IF {a}1 EQ ann IF {a}2 EQ ann THEN SET {a}1 sold SET {a}2 sold": true,
 
 		"SET seat ann NX PX 1000":             false,
