@@ -81,3 +81,19 @@ func TestAHiddenHangUpEndsALeaseWithinItsBound(t *testing.T) {
 		t.Error("the lease of a client that has hung up is still renewed")
 	}
 }
+
+// A hang-up behind input that still flows comes to light with the end of that input.
+func TestAHangUpBehindFlowingInputEndsALeaseOnceThatIsRead(t *testing.T) {
+	r := hangUpUnseen(t)
+	l := r.waitingLease()
+	eventually(t, "the input has ended", func() bool {
+		over := true
+		r.eachConn(func(c *conn) { over = c.InputIsOver() })
+		return over
+	})
+	ended := arrival.Now()
+	time.Sleep(lease.Bound)
+	if l.Client.Seen(l.Sent, arrival.Now()) > ended {
+		t.Error("the lease of a client that has hung up is still renewed")
+	}
+}
