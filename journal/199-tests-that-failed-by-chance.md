@@ -70,3 +70,8 @@ Neither of the two tests that found these was changed.
 | `TestYieldLetsTheReaderOfAReadyFileRun` | Each round waits for the reader after it has been judged. About 1 run in 100 had under 100 prompt rounds, and as few as 4; presumably one late wake spoiled all later rounds. | The bound is still 100 of 200. The least of 3,000 runs is 193, and a `Yield` without its pipe scores 0. |
 | `securePair`, in the tests of `socket` | It waits for the server's handshake too. The race detector once caught `TestTLSIsOfferedAndReadWithoutWaiting` reading beside it. | It now checks that handshake's error. |
 | `TestDamageIsHarmlessOrMakesBlank` | If none of 40 harms has mattered, it goes on, up to 160. It never failed, but one seed had 11.3 that mattered, with a deviation of 2.5. | The same 40 harms are judged, and each seed must still have one that matters. That guard alone has more chances. |
+
+## A map that lacked its applicant
+
+TestApplyingAtEveryMemberReplacesAFolderAtMostOnce failed once under the race detector: one member admitted a node with a map that did not list it. By reading, that happens if the read after the admission's commit is refused.
+The node would have logged a misleading error, and applied again. It is now told to wait. The test is unchanged.
