@@ -49,3 +49,5 @@ The simulator caught neither resend-2 nor resend-4, so only unit tests and one t
 | The README said that a repair names half-sold carts, and finishes refunds | It had dropped the carts that were freed by bare commands. It has them again. |
 | The known issue of a resent pipeline was removed | Mended, with resend-4. The two rare cases under "What remains" in entry 275 are not in the manual's list. |
 | The known issue of a locked cart at the memory limit was removed | Mended from level 11 on. It remains until an upgrade is finalized. |
+
+A second model read the fixes of resend-3, resend-4 and bridge-1, and found no fault in them. The test of a hang-up behind flowing input has been added. It fails if a client always counts as seen, and passed 20 runs on a busy machine, also under the race detector.

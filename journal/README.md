@@ -233,6 +233,7 @@ Models wrote and checked all of it. An entry describes the code of its time, and
 - [255. A node warns of its own pauses](255-a-node-warns-of-its-pauses.md)
 - [256. The window on five servers](256-the-window-on-five-servers.md)
 - [257. Homes on fifteen servers](257-homes-on-fifteen-servers.md)
+- [258. Failovers after the work on packets and rounds](258-failovers-after-the-speed-work.md)
 - [270. A follower's short path](270-a-followers-short-path.md)
 - [271. One sync for an intake](271-one-sync-for-an-intake.md)
 - [272. One check for a node](272-one-check-for-a-node.md)
