@@ -10,6 +10,7 @@ import (
 	"net"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -133,9 +134,19 @@ func newValkeyTwin(t *testing.T) *valkeyTwin {
 	return tw
 }
 
+// valkeyReplies ends a pipeline at each command that may block. Valkey 9.1 sometimes never answers the rest of one.
+func (tw *valkeyTwin) valkeyReplies(bundles []bundle) (replies []family.Reply) {
+	for i, b := range bundles {
+		if i == len(bundles)-1 || b.form == "" && slices.Contains(b.commands[0], "BLOCK") {
+			replies = append(replies, looseReplies(tw.valkey, bundles[len(replies):i+1])...)
+		}
+	}
+	return replies
+}
+
 func (tw *valkeyTwin) compare(c *conn, bundles []bundle) {
 	tw.t.Helper()
-	want := looseReplies(tw.valkey, bundles)
+	want := tw.valkeyReplies(bundles)
 	for i, got := range looseReplies(c, bundles) {
 		b, want := bundles[i], want[i]
 		for j := 0; b.form != "" && j < min(len(got.Elements), len(want.Elements)); j++ {

@@ -41,7 +41,7 @@ func TestAProxyWithATagRepliesAsOneValkeyDoes(t *testing.T) {
 			bundles = append(bundles, b)
 		}
 		bundles = append(bundles, bundle{commands: [][]string{{"DBSIZE"}}})
-		want := looseReplies(tw.valkey, bundles)
+		want := tw.valkeyReplies(bundles)
 		for i, reply := range looseReplies(c, bundles) {
 			if got := storedName.ReplaceAllString(reply.String(), "$1"); got != want[i].String() {
 				t.Fatalf("seed %d, %.300s:\n got %.600s\nwant %.600s", tw.seed, fmt.Sprintf("%.30q", bundles[i]), got, want[i])

@@ -31,3 +31,8 @@ None was a bug of the product.
 
 `TestAScriptThatFailsChangesNothing` and `TestAScriptBeyondALimitAbortsItsTransaction` used `HSET` as a command that Verdict lacks. They now use `PFADD`, and demand the same.
 `FuzzWords` checks encodings at the newest level, and not at level 0. `TestNoCommandRepeatedToItsLimitDoesUnboundedWork` and the tests of late plain writes have further cases.
+
+## Valkey left a pipeline unanswered
+
+TestCollectionsReplyAsValkeyDoes timed out once in CI, on its connection to Valkey 9.1. With no Verdict running, Valkey stopped in the middle of a pipeline in 6 runs of 21, some commands after an `XREAD` or `XREADGROUP` with `BLOCK 1`.
+Valkey's pipelines now end at each such command, and none of 215 runs stopped. Verdict still gets each pipeline whole, and every reply is compared. TestAProxyWithATagRepliesAsOneValkeyDoes has the same change.
