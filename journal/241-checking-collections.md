@@ -35,4 +35,4 @@ None was a bug of the product.
 ## Valkey left a pipeline unanswered
 
 TestCollectionsReplyAsValkeyDoes timed out once in CI, on its connection to Valkey 9.1. With no Verdict running, Valkey stopped in the middle of a pipeline in 6 runs of 21, some commands after an `XREAD` or `XREADGROUP` with `BLOCK 1`.
-Valkey's pipelines now end at each such command, and none of 215 runs stopped. Verdict still gets each pipeline whole, and every reply is compared. TestAProxyWithATagRepliesAsOneValkeyDoes has the same change.
+Valkey's pipelines now end at each such command, and none of 215 runs stopped. Verdict still gets each pipeline whole, and every reply is compared. TestAProxyWithATagRepliesAsOneValkeyDoes has the same change. A model that did not write the change found both as strict as before.
