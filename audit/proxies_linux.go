@@ -27,7 +27,7 @@ func (c *cluster) launchProxy(p *node) {
 	must(err)
 	defer log.Close()
 	cmd, exited := exec.Command(c.binary, "proxy", "--addr", strings.Join(*c.addrs.Load(), ","), "--listen", p.addr(), "--admin", p.admin()), make(chan struct{})
-	cmd.Stderr = log
+	cmd.Args, cmd.Stderr = append(cmd.Args, p.flags...), log
 	cmd.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Gid: p.gid()}, Pdeathsig: syscall.SIGKILL}
 	must(cmd.Start())
 	p.cmd, p.exited = cmd, exited

@@ -109,7 +109,8 @@ func (c *Client) awaitCart(ctx context.Context, name, parts string, began time.T
 		return values
 	}
 	watch := cart.NewWatch(name, parts)
-	for pause := min(2*time.Since(began), cart.Pause(time.Hour)); ; pause = cart.Pause(time.Since(began)) { // two more writes must commit
+	// Two more writes must commit, and the look itself takes part of that time. See journal/402-where-a-carts-time-goes.md.
+	for pause := min(time.Since(began)*3/2, cart.Pause(time.Hour)); ; pause = cart.Pause(time.Since(began)) {
 		select {
 		case <-time.After(pause):
 		case <-ctx.Done():

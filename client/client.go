@@ -24,6 +24,7 @@ import (
 	"crypto/tls"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
@@ -34,6 +35,9 @@ import (
 // Options configures a Client. The zero value is good for most uses.
 type Options struct {
 	// Timeout bounds every request, retries included. The default is 10 s.
+	//
+	// A write that is then in doubt is cancelled. While its group has a leader and can be reached, the call
+	// waits for that verdict, for up to 25 election timeouts more. A context's deadline is not extended.
 	Timeout time.Duration
 
 	// Patient lets requests wait for an overloaded node until their Timeout is nearly over. It is for batch jobs.
@@ -128,6 +132,7 @@ func (o Options) forEngine() engine.Options {
 type Client struct {
 	engine  *engine.Client
 	waiters sync.Pool
+	feeds   atomic.Int64 // loops over [Client.Changes]
 }
 
 // Dial learns the cluster's layout from the first of addrs to answer.
@@ -152,7 +157,7 @@ func (c *Client) Connect(ctx context.Context) error { return c.engine.Connect(ct
 //
 // While Poll is called, the Client's own goroutines leave that work to it, so any request may wait for the
 // next call. They take over again after 5 ms without one.
-// A callback may still run on another goroutine, as after a timeout.
+// A callback may still run on another goroutine, as after a timeout. On Windows all do.
 func (c *Client) Poll(step func()) { c.engine.Poll(step) }
 
 // Close finishes every pending request with what is known of it, and closes the

@@ -63,8 +63,17 @@ type Page struct {
 // Now is the cursor of the moment at which [Client.Changes] first reads.
 const Now = "$"
 
-// feedPause is the wait after a read that has found little, or has failed.
-const feedPause = 15 * time.Millisecond
+// The waits after a read that has found little. One that has failed is followed by the longest.
+const shortestPause, longestPause = time.Millisecond, 15 * time.Millisecond
+
+// nextPause is short while changes come, and doubles while none do. All the readers that there may be share
+// one read for each shortestPause, so a crowd of them costs the nodes no more than with the longest.
+func nextPause(last time.Duration, changed bool, readers int64) time.Duration {
+	if changed {
+		return min(time.Duration(readers)*shortestPause, longestPause)
+	}
+	return min(2*last, longestPause)
+}
 
 // List yields the keys of a scope, each as a "set". It yields at least one page, and all have the same Cursor: the keys
 // of all pages, and then the changes after that cursor, give a true map. It treats errors as [Client.Changes] does.
@@ -111,7 +120,9 @@ var globEscaper = strings.NewReplacer(`\`, `\\`, `*`, `\*`, `?`, `\?`, `[`, `\[`
 func (c *Client) Changes(ctx context.Context, s Scope, cursor string) iter.Seq2[Page, error] {
 	const manyChanges, manyBytes = 100, 16 << 10
 	return func(yield func(Page, error) bool) {
-		for cursor := cursor; ; {
+		c.feeds.Add(1)
+		defer c.feeds.Add(-1)
+		for cursor, wait := cursor, longestPause; ; {
 			cmd := new(Command).begin("CHANGES").key([]byte(s.key)).word(cursor)
 			if s.extent == "GROUP" {
 				cmd.word("GROUP")
@@ -134,8 +145,9 @@ func (c *Client) Changes(ctx context.Context, s Scope, cursor string) iter.Seq2[
 				return
 			}
 			cursor = page.Cursor
+			wait = nextPause(wait, len(page.Changes) > 0, c.feeds.Load()*c.engine.Clients())
 			if len(page.Changes) < manyChanges && len(reply[1].Body) < manyBytes {
-				pause(ctx)
+				pause(ctx, wait)
 			}
 		}
 	}
@@ -246,13 +258,13 @@ func mayRetry(ctx context.Context, err error) bool {
 	if invalid || ctx.Err() != nil || errors.Is(err, ErrTrimmed) || errors.Is(err, ErrClosed) {
 		return false
 	}
-	pause(ctx)
+	pause(ctx, longestPause)
 	return true
 }
 
-func pause(ctx context.Context) {
+func pause(ctx context.Context, d time.Duration) {
 	select {
 	case <-ctx.Done():
-	case <-time.After(feedPause):
+	case <-time.After(d):
 	}
 }

@@ -15,7 +15,8 @@ type etcdStore struct {
 	addrs  []string
 }
 
-// startEtcd's flags are explained in journal/32-a-fair-shot-for-etcd.md.
+// startEtcd sets etcd up for a long load. Its default quota would stop it within minutes, so it gets more, and compacts often.
+// It keeps many entries, so that a member that was away catches up from the log. See journal/32-a-fair-shot-for-etcd.md.
 func startEtcd(ctx context.Context, s setup, f fleet) (store, error) {
 	var members []string
 	for _, m := range f.machines {

@@ -11,7 +11,7 @@
 #   FLAGS       further flags for 'verdict bench faults' (--record, which checks each history)
 set -uo pipefail
 verdict=$1 runs=${2:-10} pattern=${3:-.}
-[[ $pattern == main ]] && pattern='^(surge-.*|busy.*-[0-9]*c-.*|busy-syncs|busy-zones|backlog-20000|pending-.*)$'
+[[ $pattern == main ]] && pattern='^(surge-.*|busy.*-[0-9]*c-.*|busy-syncs|busy-zones|backlog-20000|woken-30000|pending-.*)$'
 node_cores=${NODE_CORES:-4}
 common='--warmup 2s --usual 2s --count 1 --settle 1s --keys 50000'
 shared="--node-cores $node_cores"
@@ -50,6 +50,7 @@ cases() {
 		echo "$kind-zones|$many|$kind|$shared --clients 4 --zone-round-trip 20ms"
 	done
 	echo "backlog-20000|$few|backlog $shared|"
+	echo "woken-30000|$many|woken --cores-each 2 --backlog-writes 30000|"
 	echo "backlog-100000|$few|backlog $shared --backlog-writes 100000|"
 	echo "backlog-64K|$all|backlog $shared --backlog-writes 4000 --backlog-size 65536|"
 	for kind in kill freeze cut cut-zone half-cpu slow-disk lossy narrow; do

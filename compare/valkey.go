@@ -23,7 +23,8 @@ const (
 	firstShardPort = 6000
 )
 
-// valkeySettings are explained in journal/149-the-peers-at-their-best.md.
+// valkeySettings favour Valkey: its log is never rewritten, a replica catches up from a large backlog and may always
+// stand for election, and other shards serve while one is down. See journal/149-the-peers-at-their-best.md.
 const valkeySettings = `--protected-mode no --appendonly yes --auto-aof-rewrite-percentage 0
 	--repl-diskless-sync-delay 0 --repl-backlog-size 64mb
 	--cluster-enabled yes --cluster-require-full-coverage no

@@ -213,3 +213,29 @@ groups:
         annotations:
           summary: "A replica of group {{ $labels.group }} is not catching up. 'verdict status' names it."
           runbook: docs/monitoring.md#verdictreplicabehind
+
+      # These are for the proxies, which a job named verdict-proxy scrapes.
+      - alert: VerdictProxyNotReady
+        expr: verdict_proxy_ready == 0 or up{job="verdict-proxy"} == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The proxy {{ $labels.instance }} is down, or reaches no group. Its log says why."
+          runbook: docs/monitoring.md#verdictproxynotready
+
+      - alert: VerdictProxyUnknownOutcomes
+        expr: increase(verdict_proxy_writes_total{outcome="unknown"}[5m]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "The proxy {{ $labels.instance }} could not tell what became of some writes."
+          runbook: docs/monitoring.md#verdictproxyunknownoutcomes
+
+      - alert: VerdictProxyRefuses
+        expr: >
+          sum without (outcome) (rate(verdict_proxy_writes_total{outcome="not-applied"}[2m])) / sum without (outcome) (rate(verdict_proxy_writes_total[2m])) > 0.01
+          or rate(verdict_proxy_refused_reads_total[2m]) > 0.01 * rate(verdict_proxy_reads_total[2m])
+        for: 3m
+        labels: {severity: page}
+        annotations:
+          summary: "The proxy {{ $labels.instance }} refuses over 1% of its writes or reads."
+          runbook: docs/monitoring.md#verdictproxyrefuses

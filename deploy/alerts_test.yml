@@ -322,3 +322,33 @@ tests:
       - expr: count by (group) (ALERTS{alertname="VerdictReplicaBehind",alertstate="firing"})
         eval_time: 12m
         exp_samples: [{labels: '{group="0"}', value: 1}, {labels: '{group="2"}', value: 1}]
+
+  - name: a proxy that is down or reaches no group pages
+    interval: 1m
+    input_series:
+      - {series: 'verdict_proxy_ready{instance="g1"}', values: 0x5}
+      - {series: 'verdict_proxy_ready{instance="g2"}', values: 0 1x4}
+      - {series: 'up{job="verdict-proxy",instance="g3"}', values: 0x5}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="VerdictProxyNotReady",alertstate="firing"})
+        eval_time: 3m
+        exp_samples: [{labels: '{instance="g1"}', value: 1}, {labels: '{instance="g3"}', value: 1}]
+
+  - name: a proxy's unknown outcomes are a ticket, and its lasting refusals page
+    interval: 1m
+    input_series:
+      - {series: 'verdict_proxy_writes_total{instance="g1",outcome="committed"}', values: 0+1000x10}
+      - {series: 'verdict_proxy_writes_total{instance="g1",outcome="not-applied"}', values: 0+5x10}
+      - {series: 'verdict_proxy_writes_total{instance="g1",outcome="unknown"}', values: 0x4 1x5}
+      - {series: 'verdict_proxy_writes_total{instance="g2",outcome="committed"}', values: 0+1000x10}
+      - {series: 'verdict_proxy_writes_total{instance="g2",outcome="not-applied"}', values: 0+50x10}
+      - {series: 'verdict_proxy_writes_total{instance="g2",outcome="unknown"}', values: 7x10}
+      - {series: 'verdict_proxy_reads_total{instance="g3"}', values: 0x10}
+      - {series: 'verdict_proxy_refused_reads_total{instance="g3"}', values: 0+50x10}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="VerdictProxyUnknownOutcomes",alertstate="firing"})
+        eval_time: 7m
+        exp_samples: [{labels: '{instance="g1"}', value: 1}]
+      - expr: count by (instance) (ALERTS{alertname="VerdictProxyRefuses",alertstate="firing"})
+        eval_time: 7m
+        exp_samples: [{labels: '{instance="g2"}', value: 1}, {labels: '{instance="g3"}', value: 1}]

@@ -26,6 +26,7 @@ keys = 2000
 rate = 300
 groups = 2
 history = 2
+archive = true
 floor = "2s"
 setup = "10s"
 warmup = "500ms"
@@ -79,6 +80,12 @@ func TestAcceptanceRunsAPlanAndJudgesItsRecords(t *testing.T) {
 	}
 	if backup := r.Faults[1].Order; backup.Failure != "" {
 		t.Errorf("the backup failed: %s", backup.Failure)
+	}
+	if r.ArchiveLag == 0 || r.ArchiveLag > 9000 {
+		t.Errorf("want cuts of the archive during the sale, and it lagged by %v ms", r.ArchiveLag)
+	}
+	if r.AtNodes.Request.Write == 0 || r.AtNodes.Sync == 0 || r.Phases[1].All == 0 || r.Phases[2].Slowest == "" {
+		t.Errorf("want the times inside the nodes and of the phases, got %+v and %+v", r.AtNodes, r.Phases)
 	}
 	if left, _ := os.ReadDir(data); len(left) > 0 {
 		t.Errorf("data was left behind: %v", left)

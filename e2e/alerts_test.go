@@ -82,8 +82,9 @@ func TestTheDashboardsQueriesParse(t *testing.T) {
 func TestTheDashboardNamesMetricsAndLabelsThatExist(t *testing.T) {
 	t.Parallel()
 	untimed(t)
-	leader, _ := roles(t, startCluster(t, withoutElections), "seat")
-	exported := scrape(t, leader)
+	c := startCluster(t, withoutElections)
+	leader, _ := roles(t, c, "seat")
+	exported := scrape(t, leader) + startSidecar(t, c).page("/metrics")
 	for _, query := range dashboardQueries(t) {
 		var labels []string
 		for _, by := range regexp.MustCompile(`by \((.*?)\)|(\w+)=`).FindAllStringSubmatch(query, -1) {

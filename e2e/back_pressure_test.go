@@ -29,39 +29,79 @@ func sendLongIncrements(t *testing.T, c *conn, scripts int, tag string, prefix f
 
 func noPrefix(int) []any { return nil }
 
-// The pipeline fills the window of TCP, and takes longer than the proxy's timeout.
+// The pipeline fills the window of TCP, and takes longer than the proxy's timeout. Its cases run side by side, so no other test does.
 func TestAHealthyClusterRefusesNothingOfASlowPipeline(t *testing.T) {
 	heavy(t)
-	t.Parallel()
 	for _, form := range []string{"plain", "ONCE", "REQ"} {
 		for _, via := range []string{"node", "proxy"} {
 			t.Run(form+" at a "+via, func(t *testing.T) {
 				t.Parallel()
-				c := startCluster(t, local.Config{Nodes: 1, Groups: 1})
-				conn := dial(t, c.Addrs()[0])
+				c := startWithSlowScripts(t, local.Config{Nodes: 1, Groups: 1})
+				addr := c.Addrs()[0]
 				if via == "proxy" {
-					conn = dial(t, startSidecar(t, c, "--timeout", "3s").addr)
+					addr = startSidecar(t, c, "--timeout", "3s").addr
 				}
-				conn.store("first", 1) // after the election, which would give REQ a deadline
-				time.Sleep(lease.Bound)
-				const scripts = 300
-				sendLongIncrements(t, conn, scripts, "{n}", func(int) []any {
-					if form == "plain" {
-						return nil
-					}
-					return []any{form, newID()}
-				})
-				for i := range scripts {
-					reply, err := conn.receive()
-					must(t, err)
-					if verdictOf(reply) == "committed" {
-						reply = resultOf(reply)
-					}
-					if reply != int64(1) {
-						t.Fatalf("script %d got %v", i, reply)
-					}
-				}
+				eventually(t, "a pipeline has met no stall", func() bool { return servesSlowPipeline(t, addr, form, via) })
 			})
+		}
+	}
+}
+
+// servesSlowPipeline fails the test at a refusal, unless that follows a stall of the machine or its disk. The cluster is then not healthy.
+func servesSlowPipeline(t *testing.T, addr, form, via string) bool {
+	conn, beside := dial(t, addr), dial(t, addr)
+	defer conn.Close()
+	conn.store("first", 1) // after the election, which would give REQ a deadline
+	var longest time.Duration
+	last := time.Now()
+	noteReply := func() { longest, last = max(longest, time.Since(last)), time.Now() }
+	for idle := last; time.Since(idle) < lease.Bound; time.Sleep(5 * time.Millisecond) {
+		beside.do("PING")
+		noteReply()
+	}
+	const scripts = 300
+	stall := lease.Bound / 2 // from which a proxy charges a silence to the timeouts of all that wait; a script takes 38 ms
+	tag := "{n}" + newID().String()
+	sendLongIncrements(t, conn, scripts, tag, func(int) []any {
+		if form == "plain" {
+			return nil
+		}
+		return []any{form, newID()}
+	})
+	sent := time.Now()
+	for i := range scripts {
+		reply, err := conn.receive()
+		must(t, err)
+		noteReply()
+		if verdictOf(reply) == "committed" {
+			reply = resultOf(reply)
+		}
+		if reply == int64(1) {
+			continue
+		}
+		t.Logf("script %d got %v, and the longest wait was %v", i, reply, longest)
+		refused := isLate(reply) || isError(reply, "NOTAPPLIED") || verdictOf(reply) == "not-applied"
+		// A proxy begins about eight scripts before it has timed any, and cannot renew their leases under ONCE. They have 100 ms to spare.
+		slowStart := form == "ONCE" && via == "proxy" && i < 10 && time.Since(sent) >= lease.Bound
+		if !refused || longest < stall && !slowStart {
+			t.FailNow()
+		}
+		checkRefusalIsTrue(t, beside, tag, i, scripts)
+		return false
+	}
+	return true
+}
+
+// checkRefusalIsTrue is for the first refusal in a pipeline of long increments. A stall excuses no wrong answer.
+func checkRefusalIsTrue(t *testing.T, c *conn, tag string, refused, scripts int) {
+	mget := []any{"MGET"}
+	for i := range scripts {
+		mget = append(mget, fmt.Sprint(tag, i))
+	}
+	for i, runs := range c.served(mget...).([]any) {
+		once, never := runs == "1" && i != refused, runs == nil && i >= refused
+		if !once && !never {
+			t.Fatalf("script %d was the first to be refused, and the key of script %d has %v", refused, i, runs)
 		}
 	}
 }
@@ -70,7 +110,7 @@ func TestAHealthyClusterRefusesNothingOfASlowPipeline(t *testing.T) {
 func TestAPauseDoesNotDateAPipelineBeforeTheElection(t *testing.T) {
 	heavy(t)
 	t.Parallel()
-	c := startCluster(t, local.Config{Nodes: 1, Groups: 1})
+	c := startWithSlowScripts(t, local.Config{Nodes: 1, Groups: 1})
 	conn := dial(t, c.Addrs()[0])
 	conn.store("first", 1)
 	time.Sleep(lease.Bound)
@@ -98,22 +138,29 @@ func TestAPipelineThatIsResentRunsNoWriteTwice(t *testing.T) {
 		for _, via := range []string{"node", "proxy"} {
 			t.Run(name+" at a "+via, func(t *testing.T) {
 				t.Parallel()
-				c := startCluster(t, local.Config{Nodes: 1, Groups: 1})
+				c := startWithSlowScripts(t, local.Config{Nodes: 1, Groups: 1})
 				addr := c.Addrs()[0]
 				if via == "proxy" {
 					addr = startSidecar(t, c).addr
 				}
 				const scripts = 200
-				first, second := dial(t, addr), dial(t, addr)
-				first.do(greeting...)
+				second, witness := dial(t, addr), dial(t, c.Addrs()[0])
 				second.do(greeting...)
-				sendLongIncrements(t, first, scripts, "{n}", noPrefix)
-				_, err := first.receive()
-				must(t, err)
-				time.Sleep(1500 * time.Millisecond) // the library's timeout
-				first.Close()
+				var tag string
+				// A stall of the machine can end the leases of the whole pipeline, which is then answered and not abandoned.
+				eventually(t, "a pipeline is abandoned while it is served", func() bool {
+					first := dial(t, addr)
+					defer first.Close()
+					first.do(greeting...)
+					tag = "{n}" + newID().String()
+					sendLongIncrements(t, first, scripts, tag, noPrefix)
+					_, err := first.receive()
+					must(t, err)
+					time.Sleep(1500 * time.Millisecond) // the library's timeout
+					return gainsKeys(witness)
+				})
 
-				sendLongIncrements(t, second, scripts, "{n}", noPrefix)
+				sendLongIncrements(t, second, scripts, tag, noPrefix)
 				refused := 0
 				for i := range scripts {
 					reply, err := second.receive()
@@ -124,8 +171,9 @@ func TestAPipelineThatIsResentRunsNoWriteTwice(t *testing.T) {
 						t.Fatalf("script %d got %v, after %d were refused", i, reply, refused)
 					}
 				}
+				reader := dial(t, addr) // the sender may still be using the second's buffer
 				for i := range scripts {
-					if n := second.served("GET", fmt.Sprint("{n}", i)); n != nil && n != "1" {
+					if n := reader.served("GET", fmt.Sprint(tag, i)); n != nil && n != "1" {
 						t.Errorf("script %d ran %v times", i, n)
 					}
 				}
@@ -161,4 +209,15 @@ func TestAnOldPauseRefusesNoNewConnectionOfAUnixSocket(t *testing.T) {
 		time.Sleep(2 * lease.Bound) // so that the pauses are not taken for one
 		return writeDuringPause(4*lease.Beat) == "+OK"
 	})
+}
+
+// gainsKeys reports whether two more keys are written within a second. The first one's reply is then ready too.
+func gainsKeys(c *conn) bool {
+	enough := c.served("DBSIZE").(int64) + 2
+	for began := time.Now(); time.Since(began) < time.Second; time.Sleep(5 * time.Millisecond) {
+		if c.served("DBSIZE").(int64) >= enough {
+			return true
+		}
+	}
+	return false
 }

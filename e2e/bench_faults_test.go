@@ -50,3 +50,27 @@ func TestBenchFaultsServesEverythingAndCleansUp(t *testing.T) {
 		t.Errorf("left behind: %v", left)
 	}
 }
+
+// So short a sale is not flat, and a busy machine has time for fewer faults. But every answer must be right, and the archive whole.
+func TestTheSaleOfAnHourRunsInSeconds(t *testing.T) {
+	heavy(t)
+	if _, err := exec.LookPath("ip"); err != nil {
+		t.Skip("install iproute2")
+	}
+	out := filepath.Join(t.TempDir(), "rows.json")
+	args := strings.Fields("bench faults hour=4s --groups 2 --keys 1000 --rate 500 --warmup 0 --clients 4")
+	text, err := exec.CommandContext(t.Context(), binary(t), append(args, "--dir", t.TempDir(), "--out", out)...).CombinedOutput()
+	if strings.Contains(string(text), netns.ErrUnavailable.Error()) {
+		t.Skip(string(text))
+	}
+	t.Log(string(text))
+	must(t, err)
+
+	var rows []impact.Row
+	saved, err := os.ReadFile(out)
+	must(t, err)
+	must(t, json.Unmarshal(saved, &rows))
+	if r := rows[0]; r.Count == 0 || !strings.Contains(r.Note, "carts") || r.UsualP99.Write == 0 {
+		t.Error("want a fault, a show, and a p99")
+	}
+}

@@ -2,11 +2,10 @@ package e2e
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"net"
-	"os"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -97,21 +96,25 @@ func TestBlockingReads(t *testing.T) {
 			}
 
 			// The manual's example, on keys of this test's own
-			manual, err := os.ReadFile("../docs/protocol.md")
-			must(t, err)
-			_, section, _ := strings.Cut(string(manual), "### Streams\n\n")
-			example, _, _ := strings.Cut(strings.ReplaceAll(section, "show7", name), "\n\n")
-			var replies []any
-			for line := range strings.Lines(example) {
-				reader.sendWords(strings.Fields(line))
-				must(t, reader.flush())
-				reply, err := reader.receive()
-				must(t, err)
-				replies = append(replies, reply)
-			}
+			replies := reader.exampleAfter("### Streams", name)
 			same(t, fmt.Sprint(replies), fmt.Sprintf("[OK %s [[{%s}:orders [[%[1]s [seat A12 buyer ann]]]]] [1 %[1]s %[1]s [[worker1 1]]]]", replies[1], name))
 		})
 	}
+}
+
+// untilAnswered repeats a command until it has a reply, at any of the clients.
+// An ID that is not applied stays so, as after a stall of 400 ms. So ONCE then gets a new one.
+func untilAnswered(ctx context.Context, clients []*redis.Client, args ...any) any {
+	for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+		reply, err := clients[rand.IntN(len(clients))].Do(ctx, args...).Result()
+		if err == nil || err == redis.Nil {
+			return reply
+		}
+		if args[0] == "ONCE" && redis.HasErrorPrefix(err, "NOTAPPLIED") {
+			args[1] = newID().String()
+		}
+	}
+	return nil
 }
 
 // Followers use XREAD, and must get every entry once and in order. Workers share them, and each must be acknowledged once.
@@ -127,17 +130,7 @@ func TestStreamsAreFollowedAndSharedWhileLeadersDie(t *testing.T) {
 	var adding, reading sync.WaitGroup
 	var delivered sync.Map
 	ctx, last := bounded(t), make([]atomic.Int64, len(addrs))
-	// do repeats a command until it has a reply, at any of the clients.
-	do := func(clients []*redis.Client, args ...any) (reply any) {
-		for ctx.Err() == nil {
-			reply, err := clients[rand.IntN(len(clients))].Do(ctx, args...).Result()
-			if err == nil || err == redis.Nil {
-				return reply
-			}
-			time.Sleep(10 * time.Millisecond)
-		}
-		return nil
-	}
+	do := func(clients []*redis.Client, args ...any) any { return untilAnswered(ctx, clients, args...) }
 	// entries returns the ID and the number of each entry in a reply.
 	entries := func(reply any) (ids []string, numbers []int64) {
 		streams, _ := reply.([]any)

@@ -29,7 +29,7 @@ func TestALeaderIsNotDeposedForMakingManyLargeReplies(t *testing.T) {
 			leader, _ := roles(t, c, "a")
 			time.Sleep(time.Second) // in which the nodes learn how quick their links are
 
-			before := countDepositions(t, c)
+			losses := watchLosses(t, c, depositionLine)
 			for range flood.conns {
 				sock, err := net.Dial("tcp", leader.Addr)
 				must(t, err)
@@ -38,7 +38,7 @@ func TestALeaderIsNotDeposedForMakingManyLargeReplies(t *testing.T) {
 				go io.Copy(io.Discard, sock)
 			}
 			time.Sleep(3 * time.Second)
-			if deposed := countDepositions(t, c) - before; deposed > 0 {
+			if deposed := losses(); deposed > 0 {
 				t.Errorf("%d leaders were deposed", deposed)
 			}
 		})

@@ -17,7 +17,10 @@ import (
 	cartkeys "github.com/tallyhoe/verdict/internal/model/cart"
 )
 
-var cartKills = flag.Int("cart-kills", 4, "how many leaders to kill while carts are sold")
+var (
+	cartKills = flag.Int("cart-kills", 4, "how many leaders to kill while carts are sold")
+	cartFlood = flag.Int64("cart-flood", 0, "how many other writes to make before all nodes restart, while the carts' workers are away")
+)
 
 // A cartShop is what gateways and workers know of a sale.
 type cartShop struct {
@@ -87,6 +90,25 @@ func (s *cartShop) work(ctx context.Context, worker string, outbox []byte) (seen
 	return seen
 }
 
+// flood returns once so many other writes have committed.
+func (s *cartShop) flood(cluster *local.Cluster, writes int64) {
+	c := dialClient(s.t, cluster, client.Options{Patient: true})
+	defer c.Close()
+	var committed atomic.Int64
+	var writers sync.WaitGroup
+	for range 4000 {
+		writers.Go(func() {
+			for committed.Load() < writes {
+				if c.Set(s.t.Context(), fmt.Sprint("other:", rand.N(100_000)), "ann", time.Hour).Won() {
+					committed.Add(1)
+				}
+			}
+		})
+	}
+	writers.Wait()
+	s.t.Log(committed.Load(), "other writes have committed, and", s.sold.Load(), "carts are sold")
+}
+
 // Most nodes hold no replica of most groups.
 func TestCartsStayWholeWhileLeadersAreKilled(t *testing.T) {
 	heavy(t)
@@ -107,13 +129,14 @@ func TestCartsStayWholeWhileLeadersAreKilled(t *testing.T) {
 	var all sync.WaitGroup
 	defer all.Wait()
 	defer stop()
+	var workersAway atomic.Bool
 	for i := range 35 {
 		all.Go(func() {
 			for ; ctx.Err() == nil; time.Sleep(rand.N(20 * time.Millisecond)) {
-				if i < 3 {
-					workAll(ctx, fmt.Sprint("worker", i))
-				} else {
+				if i >= 3 {
 					s.buy(ctx)
+				} else if !workersAway.Load() {
+					workAll(ctx, fmt.Sprint("worker", i))
 				}
 			}
 		})
@@ -128,6 +151,10 @@ func TestCartsStayWholeWhileLeadersAreKilled(t *testing.T) {
 		victims := []*local.Node{leader}
 		if turn == *cartKills/2 {
 			victims = cluster.Nodes()
+			if *cartFlood > 0 {
+				workersAway.Store(true)
+				s.flood(cluster, *cartFlood)
+			}
 		}
 		for _, n := range victims {
 			n.Kill()
@@ -139,6 +166,7 @@ func TestCartsStayWholeWhileLeadersAreKilled(t *testing.T) {
 			must(t, n.Start())
 		}
 		must(t, cluster.WaitReady(bounded(t)))
+		workersAway.Store(false)
 	}
 	stop()
 	all.Wait()

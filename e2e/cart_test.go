@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tallyhoe/verdict/client"
 	"github.com/tallyhoe/verdict/internal/lab/local"
 )
 
@@ -36,6 +37,23 @@ func expectOutbox(c *conn, name, want string) {
 		}
 		return strings.Join(results, " ") == want
 	})
+}
+
+// The seller has data of its own under the name of a mark, and the cart has no hold.
+func TestAnotherValueDoesNotPassForTheMarkOfASale(t *testing.T) {
+	t.Parallel()
+	untimed(t)
+	cluster := startCluster(t, local.Config{Nodes: 1, Groups: 2})
+	c, library := dial(t, cluster.Addrs()[0]), dialClient(t, cluster, client.Options{})
+	for name, write := range map[string][]any{"text": {"SET", "{gig}/cart:text", "2 seats"}, "hash": {"HSET", "{gig}/cart:hash", "seats", 2}} {
+		c.commit(newID(), write...)
+		c.commit(newID(), "CART", "CONFIRM", name, "{gig}1", "seat")
+		same(t, cartResult(c, name), "void")
+		expectOutbox(c, name, "void")
+		state, err := library.WaitCart(bounded(t), name)
+		must(t, err)
+		same(t, state, client.Void)
+	}
 }
 
 func TestAStockClientSellsAndRefundsACart(t *testing.T) {

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -48,20 +49,20 @@ type container struct {
 	Args      []string
 	Readiness struct {
 		Get struct {
-			Path string
-			Port int
+			Path, Scheme string
+			Port         int
 		} `yaml:"httpGet"`
 	} `yaml:"readinessProbe"`
 }
 
-func renderChart(t *testing.T, values string) map[string][]workload {
+func renderChart(t *testing.T, values string, flags ...string) map[string][]workload {
 	if _, err := exec.LookPath("helm"); err != nil {
 		missing(t, "helm", "see helm.sh")
 	}
 	if out, err := exec.Command("helm", "lint", "--strict", "../deploy/chart", "--set", values).CombinedOutput(); err != nil {
 		t.Fatalf("helm lint: %v\n%s", err, out)
 	}
-	out, err := exec.Command("helm", "template", "sale", "../deploy/chart", "--namespace", "shop", "--set", values).Output()
+	out, err := exec.Command("helm", append([]string{"template", "sale", "../deploy/chart", "--namespace", "shop", "--set", values}, flags...)...).Output()
 	must(t, err)
 	byKind := map[string][]workload{}
 	for documents := yaml.NewDecoder(bytes.NewReader(out)); ; {
@@ -131,7 +132,7 @@ func (p pods) awaitReady(pod string, c container) {
 	roots.AppendCertsFromPEM(authority)
 	kubelet := http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, DisableKeepAlives: true}}
 	eventually(p.t, pod+" is ready", func() bool {
-		reply, err := kubelet.Get(fmt.Sprintf("https://%s:%d%s", p.ips[pod], c.Readiness.Get.Port, c.Readiness.Get.Path))
+		reply, err := kubelet.Get(fmt.Sprintf("%s://%s:%d%s", cmp.Or(c.Readiness.Get.Scheme, "http"), p.ips[pod], c.Readiness.Get.Port, c.Readiness.Get.Path))
 		return err == nil && reply.Body.Close() == nil && reply.StatusCode == http.StatusOK
 	})
 }
@@ -139,6 +140,9 @@ func (p pods) awaitReady(pod string, c container) {
 func TestTheChartsCommandsMakeACluster(t *testing.T) {
 	heavy(t)
 	renderChart(t, "image=verdict") // one set, with no zone
+	if jobs := renderChart(t, "image=verdict", "--is-upgrade")["Job"]; len(jobs) > 0 {
+		t.Errorf("an upgrade runs %s, which would found an empty cluster", jobs[0].Metadata.Name)
+	}
 	chart := renderChart(t, "image=verdict,zones={a,b,c},nodesPerZone=1,init.groups=4,backup.claim=backups,archive.place=/backups/archive,archive.claim=backups,gateway.image=shop")
 	subnet := fmt.Sprintf("127.%d.%d.", 128+rand.N(100), rand.N(256))
 	p := pods{t, t.TempDir(), map[string]string{"gateway": subnet + "100"}}
@@ -180,6 +184,7 @@ func TestTheChartsCommandsMakeACluster(t *testing.T) {
 
 	gateway := chart["Deployment"][1].Spec.Template
 	p.start("gateway", gateway, gateway.Spec.Sidecars[0])
+	p.awaitReady("gateway", gateway.Spec.Sidecars[0])
 	shop := redis.NewClient(&redis.Options{Addr: p.ips["gateway"] + ":6379"})
 	defer shop.Close()
 	eventually(t, "the sidecar takes a write", func() bool { return shop.Set(t.Context(), "seat", "ann", 0).Err() == nil })

@@ -10,7 +10,6 @@ import (
 	"net"
 	"path/filepath"
 	"reflect"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -36,7 +35,7 @@ func (c *conn) receiveTree() (family.Reply, error) {
 	r := family.Reply{Kind: line[:1], Text: strings.TrimSuffix(line[1:], "\r\n")}
 	n, _ := strconv.Atoi(r.Text)
 	switch {
-	case !strings.Contains("$*%~", r.Kind):
+	case !strings.Contains("$*%~>", r.Kind):
 	case n < 0:
 		r = family.Reply{Kind: "_", Text: r.Kind}
 	case r.Kind == "$":
@@ -127,6 +126,7 @@ type valkeyTwin struct {
 func newValkeyTwin(t *testing.T) *valkeyTwin {
 	needProgram(t, "valkey-server", "valkey-server")
 	tw := &valkeyTwin{t: t, seed: rand.Uint64(), valkey: dial(t, startLikeRedis(t, "valkey-server"))}
+	tw.valkey.expect("OK", "CONFIG", "SET", "hz", 500) // so that its short waits end soon
 	dice := rand.New(rand.NewPCG(tw.seed, 0))
 	for show := range 4 {
 		tw.shows = append(tw.shows, family.Generator{Rand: dice, Keys: family.KeysWith(fmt.Sprint(show)), Odd: true, Lifetimes: []int64{3600_000}})
@@ -137,7 +137,7 @@ func newValkeyTwin(t *testing.T) *valkeyTwin {
 // valkeyReplies ends a pipeline at each command that may block. Valkey 9.1 sometimes never answers the rest of one.
 func (tw *valkeyTwin) valkeyReplies(bundles []bundle) (replies []family.Reply) {
 	for i, b := range bundles {
-		if i == len(bundles)-1 || b.form == "" && slices.Contains(b.commands[0], "BLOCK") {
+		if i == len(bundles)-1 || b.form == "" && family.MayBlock(b.commands[0]) {
 			replies = append(replies, looseReplies(tw.valkey, bundles[len(replies):i+1])...)
 		}
 	}

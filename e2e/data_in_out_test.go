@@ -76,14 +76,14 @@ func TestImportFromRedis(t *testing.T) {
 	largest := strings.Repeat("v", 1<<20)
 	redis.expect("OK", "MSET", "", "no name", "empty", "", "binary\x00\r\n", "\xff\x00", "largest", largest, "too large", largest+"v", strings.Repeat("k", 1025), "v")
 	redis.expect("OK", "SET", "held", "ann", "PX", 3_600_000)
-	redis.do("RPUSH", "cart", "a", "b")
+	redis.do("RPUSH", "cart", "a", largest+"v")
 	c := dial(t, o.Node("n1").Addr)
 	c.store("seat7", "sold here")
 
 	run := func(want string, flags ...string) {
 		t.Helper()
 		out, said, err := pipeThrough(t, nil, append([]string{"import", "redis://" + source, "--addr", o.Node("n2").Addr}, flags...)...)
-		for _, line := range []string{want, `"cart": it is a list`, `"too large": its value is over 1 MiB`, "the key is over 1 KiB"} {
+		for _, line := range []string{want, `"cart": a member is over 1 MiB`, `"too large": its value is over 1 MiB`, "the key is over 1 KiB"} {
 			if err == nil || !bytes.Contains(out, []byte(line)) {
 				t.Fatalf("import ended with %v, and did not say %q: %s%s", err, line, out, said)
 			}

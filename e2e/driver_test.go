@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -25,7 +26,9 @@ import (
 //	confirm ID token sold seat claim | unreserve ID pool token     id              follow prefix
 //	release ID token seat      refund ID pool n                    pool pool       map
 //	try token ms seat…         best ID token n ms prefix row…      bits | left prefix row…
-//	write ID command key word…
+//	write ID command key word…  read command key word…             get key…        ttl key
+//	order name data seat…      data | wait name, of a cart
+//	holds token seat…, which holds each by itself, all at once, and gives the first letter of each outcome
 //	fail key code, which gives the error of a script that fails with that code
 //
 // An outcome is "won N", "lost", "failed", "not-applied REASON" or "unknown ID". A wrong call is "refused".
@@ -33,10 +36,14 @@ type driver func(line string) string
 
 func (d driver) call(format string, args ...any) string { return d(fmt.Sprintf(format, args...)) }
 
+const pythonDriver = "testdata/conformance/driver.py"
+
 var driverPrograms = map[string]func(*testing.T) []string{
-	"python": func(t *testing.T) []string { return inPython(t, "testdata/conformance/driver.py") },
-	"node":   func(t *testing.T) []string { return inNode(t, "testdata/conformance/driver.mjs") },
-	"java":   func(t *testing.T) []string { return inJava(t, "Driver") },
+	"python":  func(t *testing.T) []string { return append(inPython(t, pythonDriver), "blocking") },
+	"batch":   func(t *testing.T) []string { return append(inPython(t, pythonDriver), "batch") },
+	"asyncio": func(t *testing.T) []string { return append(inPython(t, pythonDriver), "asyncio") },
+	"node":    func(t *testing.T) []string { return inNode(t, "testdata/conformance/driver.mjs") },
+	"java":    func(t *testing.T) []string { return inJava(t, "Driver") },
 }
 
 // startDrivers starts one for each language that is installed.
@@ -85,6 +92,14 @@ func (d *goDriver) call(line string) string {
 		return fmt.Sprint(p.Limit, p.Sold, p.Held)
 	case "try", "best", "bits", "left":
 		return d.seats(w)
+	case "get", "ttl", "read", "data":
+		return d.read(w)
+	case "holds":
+		return d.holds(w[1], w[2:])
+	case "order":
+		return describeCart(d.c.ConfirmCart(ctx, client.Cart{Name: w[1], Data: w[2], Seats: w[3:]}))
+	case "wait":
+		return describeCart(d.c.WaitCart(ctx, w[1]))
 	case "cart":
 		return d.cart(w[1], w[2:])
 	case "fail":
@@ -135,6 +150,38 @@ func (d *goDriver) write(w []string) client.Outcome {
 	default:
 		return d.c.Cancel(ctx, w[2], id)
 	}
+}
+
+func (d *goDriver) read(w []string) string {
+	switch ctx := d.t.Context(); w[0] {
+	case "get":
+		items, _ := d.c.MGet(ctx, w[1:]...)
+		var values []string
+		for _, item := range items {
+			values = append(values, cmp.Or(string(item.Value), "null"))
+		}
+		return strings.Join(values, " ")
+	case "data":
+		data, _ := d.c.CartData(ctx, w[1])
+		return data
+	case "ttl":
+		w = []string{"read", "PTTL", w[1]}
+	}
+	reply, err := d.c.Read(d.t.Context(), w[1], w[2], w[3:]...)
+	if err != nil {
+		return "refused"
+	}
+	return fmt.Sprint(reply.N)
+}
+
+func (d *goDriver) holds(token string, seats []string) string {
+	letters := make([]byte, len(seats))
+	var all sync.WaitGroup
+	for i, seat := range seats {
+		all.Go(func() { letters[i] = describeOutcome(d.c.Hold(d.t.Context(), seat, token, 10*time.Minute))[0] })
+	}
+	all.Wait()
+	return string(letters)
 }
 
 func (d *goDriver) seats(w []string) string {

@@ -2,10 +2,6 @@ package e2e
 
 import (
 	"fmt"
-	"io"
-	"net/http"
-	"os/exec"
-	"path/filepath"
 	"strings"
 	"testing"
 
@@ -40,57 +36,6 @@ seats: sold:ann free
 			same(t, output(t, "", argv[0], argv[1:]...), story)
 		})
 	}
-	t.Run("gateway", func(t *testing.T) {
-		ask := startGateway(t, addrs)
-		id, held := strings.CutPrefix(ask("POST", "/gig/A1,A2/hold?buyer=ann"), "200 done ")
-		same(t, held, true)
-		same(t, ask("POST", "/gig/A2,A3/hold?buyer=bob")[:3], 409)
-		same(t, ask("POST", "/gig/A1/confirm?buyer=bob")[:3], 409)
-		same(t, ask("POST", "/gig/A1/confirm?buyer=ann")[:3], 200)
-		same(t, ask("POST", "/gig/A2/release?buyer=ann")[:3], 200)
-		same(t, ask("POST", "/gig/A1,A2/hold?buyer=ann&id="+id), "200 done "+id)
-		same(t, ask("POST", "/gig/A3/hold?buyer=ann&id="+id)[:3], 400)
-		same(t, ask("GET", "/gig/A1,A2,A3"), "200 {gig}:A1 sold:ann\n{gig}:A2 free\n{gig}:A3 free")
-	})
-}
-
-// startGateway runs the example, and returns a function that gives its status code and body.
-func startGateway(t *testing.T, addrs string) (ask func(method, path string) string) {
-	program, listen := filepath.Join(t.TempDir(), "gateway"), newLoneNode(t).addr
-	output(t, "", "go", "build", "-o", program, "../examples/gateway")
-	cmd := exec.CommandContext(t.Context(), program, "-verdict", addrs, "-listen", listen)
-	must(t, cmd.Start())
-	t.Cleanup(func() { cmd.Wait() })
-
-	ask = func(method, path string) string {
-		req, _ := http.NewRequestWithContext(bounded(t), method, "http://"+listen+path, nil)
-		reply, err := http.DefaultClient.Do(req)
-		if err != nil {
-			return err.Error()
-		}
-		defer reply.Body.Close()
-		body, _ := io.ReadAll(reply.Body)
-		return fmt.Sprint(reply.StatusCode, " ", strings.TrimSpace(string(body)))
-	}
-	eventually(t, "the gateway serves", func() bool { return ask("GET", "/gig/A1") == "200 {gig}:A1 free" })
-	return ask
-}
-
-// The first response of each pair is lost, and the request ID with it.
-func TestTheExampleGatewayTellsABuyerWhoRetriesThatHerSeatsAreHers(t *testing.T) {
-	t.Parallel()
-	untimed(t)
-	ask := startGateway(t, strings.Join(operate(t, local.Config{}).Addrs(), ","))
-	for _, path := range []string{"/gig/A1,A2/hold?buyer=ann", "/gig/A1/confirm?buyer=ann"} {
-		same(t, ask("POST", path)[:3], 200)
-		same(t, ask("POST", path), "200 done already")
-	}
-	same(t, ask("POST", "/gig/A1/hold?buyer=bob")[:3], 409)
-	same(t, ask("POST", "/gig/A1/confirm?buyer=bob")[:3], 409)
-	same(t, ask("POST", "/gig/A2,A3/hold?buyer=ann")[:3], 409)
-	same(t, ask("POST", "/gig/A2/release?buyer=ann")[:3], 200)
-	same(t, ask("POST", "/gig/A2/release?buyer=ann"), "200 done already")
-	same(t, ask("POST", "/gig/A1/release?buyer=ann")[:3], 409)
 }
 
 // stopOneGroup kills one of a group's three nodes and restarts another, so that the group waits. It
@@ -161,7 +106,7 @@ print(sorted(sum(ThreadPoolExecutor(8).map(count, range(8)), [])) == list(range(
 	same(t, output(t, "", argv[0], append(argv[1:], proxy.url(), fmt.Sprint(leader.PID()))...), "True\n")
 }
 
-func TestThreadsThatShareTheJavaExampleGetTheirOwnReplies(t *testing.T) {
+func TestThreadsThatShareTheJavaClientGetTheirOwnReplies(t *testing.T) {
 	t.Parallel()
 	argv := append(inJava(t, "Threads"), startSidecar(t, startCluster(t, withoutElections)).url())
 	same(t, output(t, "", argv[0], argv[1:]...), "800\n")

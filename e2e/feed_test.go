@@ -133,6 +133,8 @@ func TestReadersGetPastADeadReplicaThatAloneHasTheirChanges(t *testing.T) {
 	defer stop()
 	dial(t, keeper.Addr).served("SET", "{s}1", "sold")
 	for _, n := range cluster.Nodes()[:2] {
+		// A replica that got the write only after its restart would have the change too.
+		eventually(t, "the replica has applied the write", func() bool { return metric(t, n, `replica_keys{group="0"}`) == 1 })
 		must(t, n.Stop(ctx))
 		must(t, n.Start())
 		must(t, cluster.WaitReady(ctx))

@@ -16,6 +16,9 @@ func TestTheGuidesPrograms(t *testing.T) {
 	for language, command := range map[string]func(t *testing.T, source string) []string{
 		"python": func(t *testing.T, source string) []string { return inPython(t, tempFile(t, "guide.py", source)) },
 		"js":     func(t *testing.T, source string) []string { return inNode(t, tempFile(t, "guide.mjs", source)) },
+		"java": func(t *testing.T, source string) []string {
+			return inJava(t, tempFile(t, "Guide.java", "import com.tallyhoe.verdict.*; import java.util.*; class Guide { public static void main(String[] args) {\n"+source+"}}"))
+		},
 		"go": func(t *testing.T, source string) []string {
 			return []string{"go", "run", tempFile(t, "guide.go", `package main
 import ("context"; "fmt"; "log"; "time"; "github.com/redis/go-redis/v9"; "github.com/tallyhoe/verdict/client"; "github.com/tallyhoe/verdict/clients/goredis")

@@ -122,6 +122,27 @@ func TestAHotGroupLeavesALeaderWhoseLinkToTheGatewaysIsFull(t *testing.T) {
 	}
 }
 
+// The sale is small enough for a busy machine, and no time is asserted.
+func TestAGroupIsHandedOverIfItsGatewaysWaitOnTheWay(t *testing.T) {
+	mark.Large(t)
+	c := startCluster(t, local.Config{Nodes: 3, Groups: 1})
+	gateways, network := dialGateways(t, c, 12)
+	narrow, _ := roles(t, c, "{s}")
+	network.Impair(narrow.Name, chaos.Impairment{BytesPerSecond: 400e3})
+	const rate = 2000
+	for i, began := 0, time.Now(); time.Since(began) < time.Minute; i++ {
+		time.Sleep(time.Duration(i)*time.Second/rate - time.Since(began))
+		gateways[i%len(gateways)].Start(randomHold(), func(client.Outcome) {})
+		if i%rate != 0 {
+			continue
+		}
+		if leader, _ := roles(t, c, "{s}"); leader != narrow {
+			return
+		}
+	}
+	t.Errorf("%s still leads the group after a minute", narrow.Name)
+}
+
 // Each node gives the feed's readers a quarter of the two cores, as if it had them to itself.
 func TestTheFeedsReadersFailNoHoldOfNodesThatShareCores(t *testing.T) {
 	mark.Large(t)

@@ -53,6 +53,9 @@ func TestAnImportCopiesRandomCollections(t *testing.T) {
 			bundles := make([]bundle, 400)
 			for i := range bundles {
 				bundles[i].commands = [][]string{g.Command()}
+				if family.MayBlock(bundles[i].commands[0]) {
+					bundles[i].form = "MULTI"
+				}
 			}
 			looseReplies(r.source, bundles)
 			for _, key := range g.Keys {
@@ -106,6 +109,17 @@ func TestAnImportCopiesLargeCollectionsAndFindsEachDifference(t *testing.T) {
 		r.target.expect(int64(5), "DBSIZE")
 		old := r.target.do("XPENDING", "orders", "pay", "IDLE", 7_000_000, "-", "+", 9).([]any)
 		same(t, []any{len(old), old[0].([]any)[0], old[0].([]any)[1], old[0].([]any)[3]}, "[1 30-0 bob 4]")
+	})
+}
+
+func TestAnImportKeepsTheOrderOfAList(t *testing.T) {
+	t.Parallel()
+	withEachRedis(t, func(t *testing.T, r importRig) {
+		r.source.expect(nil, "EVAL", "for i = 1, 21000 do redis.call('RPUSH', 'jobs', i == 9000 and string.rep('x', 900000) or i % 5000) end", 0)
+		r.imports("1 keys copied", r.url)
+		r.sameReplies([]string{"LRANGE", "jobs", "0", "-1"})
+		r.target.expect("1000", "RPOPLPUSH", "jobs", "jobs")
+		r.fails("1 keys differ", r.url)
 	})
 }
 

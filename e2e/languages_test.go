@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 )
 
@@ -37,7 +38,7 @@ func installed(t *testing.T, name, script string) string {
 	}))
 	must(t, install.(func() error)())
 	// The test cache knows only of the files that this process touches.
-	for _, pattern := range []string{"../clients/*/*", "../clients/python/verdict/*", "../examples/*/*", "testdata/conformance/*"} {
+	for _, pattern := range []string{"../clients/*/*", "../clients/python/verdict/*", "../clients/java/src/main/java/com/*/*/*", "../examples/*/*", "testdata/conformance/*"} {
 		paths, _ := filepath.Glob(pattern)
 		for _, path := range paths {
 			os.Stat(path)
@@ -46,11 +47,17 @@ func installed(t *testing.T, name, script string) string {
 	return dir
 }
 
+var pythonWithPip atomic.Pointer[string]
+
 func inPython(t *testing.T, path string) []string {
-	python := needRedisPy(t)
-	if exec.Command(python, "-c", "import setuptools, wheel, pip").Run() != nil {
-		missing(t, "pip", "apt-get install python3-pip python3-setuptools python3-wheel")
+	if pythonWithPip.Load() == nil { // looking takes over a second
+		found := needRedisPy(t)
+		if exec.Command(found, "-c", "import setuptools, wheel, pip").Run() != nil {
+			missing(t, "pip", "apt-get install python3-pip python3-setuptools python3-wheel")
+		}
+		pythonWithPip.Store(&found)
 	}
+	python := *pythonWithPip.Load()
 	// It builds in a copy, since pip leaves files beside the source.
 	dir := installed(t, "python", `mkdir source; cp -RL "$0/clients/python/pyproject.toml" "$0/clients/python/verdict" source
 		`+python+` -m pip install --no-index --no-deps --no-build-isolation --target site ./source`)
@@ -68,6 +75,8 @@ func inNode(t *testing.T, path string) []string {
 
 func inJava(t *testing.T, class string) []string {
 	needProgram(t, "javac", "default-jdk-headless")
-	dir := installed(t, "java", `javac -Xlint:all -Werror -d . "$0"/examples/java/*.java "$0"/e2e/testdata/conformance/*.java`)
-	return []string{"java", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-Dfile.encoding=UTF-8", "-Dstdout.encoding=UTF-8", "-cp", dir, class}
+	dir := installed(t, "java", `find "$0/clients/java/src" -name '*.java' -exec javac --release 17 -Xlint:all -Werror -d classes {} +
+		jar --create --file verdict-client.jar -C classes .
+		javac -Xlint:all -Werror -cp verdict-client.jar -d . "$0"/examples/java/*.java "$0"/e2e/testdata/conformance/*.java`)
+	return []string{"java", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-Dfile.encoding=UTF-8", "-Dstdout.encoding=UTF-8", "-cp", dir + ":" + filepath.Join(dir, "verdict-client.jar"), class}
 }

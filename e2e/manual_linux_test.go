@@ -20,6 +20,11 @@ func TestTheOperatorsCommands(t *testing.T) {
 	followPages(t, "curl", "operations.md", "lost-majority.md")
 }
 
+func TestTheOperatorsCommandsForAShow(t *testing.T) {
+	mark.Large(t)
+	followPages(t, "grep", "shows.md")
+}
+
 var (
 	failingCommand = regexp.MustCompile(`(?m)^(.*)# exits with (\d+)$`)
 	shownOutput    = regexp.MustCompile(`(?m)^ *#> (.*)$`)

@@ -132,6 +132,8 @@ func fakeProxy(t *testing.T, reply func(words []any) string) (url string) {
 			switch words := command.([]any); words[0] {
 			case "TOPOLOGY":
 				fmt.Fprint(nc, "$21\r\n{\"groups\":[{},{},{}]}\r\n")
+			case "ECHO", "echo":
+				fmt.Fprintf(nc, "+%s\r\n", words[1])
 			case "hello", "HELLO":
 				fmt.Fprint(nc, "*0\r\n")
 			case "client", "CLIENT":

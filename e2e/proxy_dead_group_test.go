@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tallyhoe/verdict/internal/lab/local"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/lease"
 )
 
 func TestADeadGroupHoldsUpNothingAtTheProxy(t *testing.T) {
@@ -42,10 +44,38 @@ func TestAPipelineThatIsResentAfterAnOutageKeepsItsOrder(t *testing.T) {
 	same(t, again.served("GET", "k"), "sold")
 }
 
-func checkDeadGroup(t *testing.T, replicas int, stop, restore func(*local.Node)) {
-	c := startCluster(t, local.Config{Nodes: 4, Groups: 8, Replicas: replicas})
+// The proxy does not know yet that the group is down, so the MGET waits for it, and the DEL behind that outlives its client.
+func TestAWriteBehindAReadOfADeadGroupDoesNotOutliveItsClient(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, local.Config{Nodes: 4, Groups: 8, Replicas: 1})
 	lost := c.Nodes()[2:]
-	var dead, healthy string
+	seat, dead, _ := keysWithout(t, c, 1, lost)
+	p := startSidecar(t, c, "--timeout", "1m")
+	ann, bob := dial(t, p.addr), dial(t, c.Addrs()[0])
+	bob.store(seat, "held:ann")
+	ann.served("MGET", seat, dead)
+	for _, n := range lost {
+		n.Pause()
+	}
+	for _, command := range [][]any{{"MGET", seat, dead}, {"DEL", seat}} {
+		ann.send(command...)
+		must(t, ann.flush())
+		time.Sleep(lease.Beat) // so that each is read by itself
+	}
+	ann.Close()
+	time.Sleep(lease.Bound * 3 / 2)
+	same(t, resultOf(bob.commit(newID(), "DEL", seat)), int64(1))
+	bob.store(seat, "sold:bob", "NX")
+	time.Sleep(time.Second) // the rest of the outage
+	for _, n := range lost {
+		n.Resume()
+	}
+	p.awaitPage("/metrics", "verdict_proxy_connections 0\n")
+	same(t, bob.served("GET", seat), "sold:bob")
+}
+
+// keysWithout returns a key that is served without the two lost nodes, one that is not, and one of each group that is not.
+func keysWithout(t *testing.T, c *local.Cluster, replicas int, lost []*local.Node) (healthy, dead string, deadKeys map[cluster.GroupID]string) {
 	node, deadKeys := dial(t, c.Addrs()[0]), map[cluster.GroupID]string{}
 	for i := range 200 {
 		key := fmt.Sprint("{", i, "}")
@@ -56,6 +86,13 @@ func checkDeadGroup(t *testing.T, replicas int, stop, restore func(*local.Node))
 			healthy = key
 		}
 	}
+	return healthy, dead, deadKeys
+}
+
+func checkDeadGroup(t *testing.T, replicas int, stop, restore func(*local.Node)) {
+	c := startCluster(t, local.Config{Nodes: 4, Groups: 8, Replicas: replicas})
+	lost := c.Nodes()[2:]
+	healthy, dead, deadKeys := keysWithout(t, c, replicas, lost)
 	p := startSidecar(t, c, "--timeout", "2500ms")
 	gateway := dial(t, p.addr)
 	gateway.store(healthy, "free")

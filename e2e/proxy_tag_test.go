@@ -139,6 +139,7 @@ func TestAFlushStopsOnceItsClientHasLeft(t *testing.T) {
 		other.expect(nil, "EVAL", "for i = 1, ARGV[1] do redis.call('SET', ARGV[2] .. ':' .. i, 1) end", 0, page, i)
 	}
 	leaver.expect(int64(3*page), "DBSIZE")
+	firstPage := len(other.served("SCAN", 0, "COUNT", page).([]any)[1].([]any)) // it can be a few keys longer
 
 	node := cluster.Nodes()[0]
 	node.Pause() // so that the hang-up comes before the first page
@@ -146,7 +147,7 @@ func TestAFlushStopsOnceItsClientHasLeft(t *testing.T) {
 	node.Resume()
 	reply, err := leaver.receive()
 	must(t, err)
-	if left := other.served("DBSIZE").(int64); reply == "OK" || left < 2*page {
+	if left := other.served("DBSIZE").(int64); reply == "OK" || left < int64(3*page-firstPage) {
 		t.Errorf("the flush gave %v, and left %d keys", reply, left)
 	}
 }
@@ -168,13 +169,18 @@ func TestLibrariesUnderATagOutliveTheirLeader(t *testing.T) {
 			return c.Do(t.Context(), c.B().Arbitrary(strings.Fields(fmt.Sprintln(args...))...).Build()).ToAny()
 		}),
 	}
+	outliveLeaders(t, cluster, 2, groups...)
+}
+
+// outliveLeaders kills the leader of the tag "shop" so many times. All callers must go on before and after each.
+func outliveLeaders(t *testing.T, cluster *local.Cluster, kills int, groups ...buyerGroup) {
 	progress := func() {
 		for _, report := range groups {
 			before, _ := report()
 			eventually(t, "every caller makes more rounds", func() bool { rounds, _ := report(); return rounds >= before+3 })
 		}
 	}
-	for range 2 {
+	for range kills {
 		progress()
 		leader, _ := roles(t, cluster, "{shop}")
 		leader.Kill()

@@ -14,6 +14,32 @@ import (
 
 const longIncrement = "for i = 1, 60000 do local x = i + 1 end return redis.call('INCR', KEYS[1])"
 
+// startWithSlowScripts starts a cluster whose nodes rest for 38 ms after a longIncrement, however fast the machine is.
+func startWithSlowScripts(t *testing.T, cfg local.Config) *local.Cluster {
+	cfg.ServeFlags = slices.Concat(cfg.ServeFlags, []string{"--slow-scripts"})
+	return startCluster(t, cfg)
+}
+
+func TestAProxyDoesNotAnswerFateWithUnknownDuringTheGracePeriod(t *testing.T) {
+	heavy(t)
+	t.Parallel()
+	open := mark.OpenBugAtTimes(t, "fate-1", "four of five nodes are up")
+	c := startCluster(t, local.Config{Nodes: 5, Groups: 1, ElectionTimeout: time.Second, Grace: time.Hour})
+	p := startSidecar(t, c, "--timeout", "1s")
+	conn := dial(t, p.addr)
+	local.Kill(c.Nodes()...)
+	for _, n := range c.Nodes()[1:] {
+		must(t, n.Start())
+	}
+	eventually(t, "the proxy knows that the group is down", func() bool {
+		conn.do("GET", "n")
+		return strings.Contains(p.page("/metrics"), "verdict_proxy_groups_down 1\n")
+	})
+	if reply := fmt.Sprint(conn.do("FATE", "n", "TERM", 1000, newID())); strings.Contains(reply, "unknown") {
+		open.Errorf("four of five nodes are up, and the proxy says %s", reply)
+	}
+}
+
 // The leader's rests alone make these scripts take twice the proxy's timeout.
 func TestAProxyCancelsWhatTheLeaderHasNoTimeFor(t *testing.T) { floodWithScripts(t) }
 
@@ -25,7 +51,7 @@ func TestAProxysCancellationsReachANodeThatIsFull(t *testing.T) {
 func floodWithScripts(t *testing.T, padding ...any) {
 	heavy(t)
 	t.Parallel()
-	c := startCluster(t, local.Config{Nodes: 1, Groups: 1, ElectionTimeout: 2 * time.Second})
+	c := startWithSlowScripts(t, local.Config{Nodes: 1, Groups: 1, ElectionTimeout: 2 * time.Second})
 	p := startSidecar(t, c, "--timeout", "8s")
 	buyers := make([]*conn, 500)
 	for i := range buyers {
@@ -98,7 +124,7 @@ func TestAPipelineOfScriptsThatAnElectionCatchesIsCutShort(t *testing.T) {
 	for _, via := range []string{"node", "proxy"} {
 		t.Run(via, func(t *testing.T) {
 			t.Parallel()
-			c := startCluster(t, local.Config{Nodes: 3, Groups: 1, ElectionTimeout: time.Second, ServeFlags: withoutSuspicion})
+			c := startWithSlowScripts(t, local.Config{Nodes: 3, Groups: 1, ElectionTimeout: time.Second, ServeFlags: withoutSuspicion})
 			leader, others := roles(t, c, "n")
 			conn := dial(t, others[0].Addr)
 			if via == "proxy" {
@@ -163,7 +189,7 @@ func TestNoScriptOfACaughtPipelineRunsLongAfterTheElection(t *testing.T) {
 	mark.Large(t)
 	t.Parallel()
 	open := mark.OpenBugAtTimes(t, "history-9", "scripts ran after the election")
-	c := startCluster(t, local.Config{Nodes: 3, Groups: 1})
+	c := startWithSlowScripts(t, local.Config{Nodes: 3, Groups: 1})
 	leader, others := roles(t, c, "n")
 	conn := dial(t, others[0].Addr)
 	term := conn.do("LOCATE", "n").([]any)[1]

@@ -1,9 +1,11 @@
 package e2e
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -33,10 +35,27 @@ func TestLogsThatAreMountedAgainDoNotReviveAGroupThatIsRecovered(t *testing.T) {
 	o.awaitListening(others...)
 	o.await("all nodes answer, and group 0 has no leader", func(g server.GroupStatus) bool { return (g.Leader == "") == (g.ID == 0) && len(g.Down) == 0 })
 
-	release := source.SlowDisk(2 * time.Second)
-	recovered := o.inBackground("recover", "--yes", "--accept-data-loss", "--group", "0", "--addr", source.Addr)
-	eventually(t, "the others have saved the map", func() bool {
+	var release func()
+	recovered := make(chan error, 1)
+	saved := func() bool {
 		return !slices.ContainsFunc(others, func(n *local.Node) bool { return savedMap(n).Groups[0].Generation == 0 })
+	}
+	// If the placement group writes during recover's survey, the slow disk counts as stalled, and recover rightly refuses.
+	eventually(t, "the others have saved the map", func() bool {
+		const syncTime = 2 * time.Second
+		release = source.SlowDisk(syncTime)
+		wait := o.inBackground("recover", "--yes", "--accept-data-loss", "--group", "0", "--addr", source.Addr)
+		go func() { _, err := wait(); recovered <- err }()
+		eventually(t, "recover has changed the map, or ended", func() bool { return saved() || len(recovered) > 0 })
+		if saved() {
+			return true
+		}
+		if err := <-recovered; !strings.Contains(fmt.Sprint(err), "failed or stalled") {
+			t.Fatal("recover has ended:", err)
+		}
+		release()
+		time.Sleep(syncTime) // in which the last slow sync ends
+		return false
 	})
 	source.Pause()
 	release()
@@ -50,7 +69,7 @@ func TestLogsThatAreMountedAgainDoNotReviveAGroupThatIsRecovered(t *testing.T) {
 	o.checkOldGroupStaysDown(others[0])
 
 	source.Resume()
-	recovered()
+	<-recovered
 	o.finishRecovery()
 	same(t, dial(t, others[0].Addr).served("GET", "seat"), "free")
 }

@@ -3,8 +3,10 @@ package e2e
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tallyhoe/verdict/internal/lab/local"
+	"github.com/tallyhoe/verdict/internal/lab/mark"
 )
 
 // Their sync marks fit, but so would those of two folders whose copies have served with the missing nodes.
@@ -41,4 +43,32 @@ func TestRecoverHelpsAfterOneMachineOfABareMajorityReboots(t *testing.T) {
 		})
 		o.recoverWithoutLoss(kept[:1])
 	})
+}
+
+func TestWithVouchAfterABareMajorityComesBackFromAPowerCutByItself(t *testing.T) {
+	t.Parallel()
+	o := operate(t, local.Config{Nodes: 5, Groups: 2, Grace: time.Second, ServeFlags: []string{"--vouch-after", "1s"}})
+	id, key := newID(), keyIn(o.Cluster, 1)
+	dial(t, o.Node("n5").Addr).commit(id, "INCR", key)
+	o.cutPower(o.Nodes()[:3]...)
+	for _, n := range o.Nodes()[:3] {
+		must(t, n.WaitReady(bounded(t)))
+	}
+	c := dial(t, o.Node("n1").Addr)
+	c.commit(id, "INCR", key)
+	same(t, c.served("GET", key), "1")
+	o.checkNewIDsCommit()
+}
+
+func TestWithVouchAfterAPowerCutUnderLoadLosesNoWrite(t *testing.T) {
+	mark.Large(t)
+	o := operate(t, local.Config{Nodes: 5, Groups: 16, Grace: time.Second, ServeFlags: []string{"--vouch-after", "1s"}})
+	writes := o.startWriters()
+	writes.advance()
+	o.cutPower(o.Nodes()[:3]...)
+	for _, n := range o.Nodes()[:3] {
+		must(t, n.WaitReady(bounded(t)))
+	}
+	writes.check(o.Node("n1").Addr)
+	o.checkNewIDsCommit()
 }

@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"fmt"
-	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -42,7 +41,7 @@ func TestAScriptRunsOnceForAnID(t *testing.T) {
 		conn.expectError("CROSSSLOT", "EVALSHA", sha, 2, "a", "b")
 		conn.expectError("ERR", "EVALSHA", sha, 2, "a")
 		conn.expectError("ERR", "SCRIPT", "LOAD", "return return")
-		conn.expectError("ERR", "EVAL", strings.Repeat(" ", 40<<10), 1, name)
+		conn.expectError("ERR", "EVAL", strings.Repeat(" ", 48<<10+1), 1, name)
 		conn.expect("OK", "SCRIPT", "FLUSH")
 		conn.expectError("NOSCRIPT", "EVALSHA", sha, 1, name)
 	}
@@ -160,15 +159,31 @@ func TestRunawayScriptsCauseNoElection(t *testing.T) {
 // lostLeader leaves out the hand-overs that balance a new cluster.
 var lostLeader = regexp.MustCompile(`predecessor=(timed-out|suspected)|too few voters answer|nothing commits`)
 
-func lostLeaders(t *testing.T, c *local.Cluster) int { return logged(t, c, lostLeader) }
+// termOf is for the key that is this number.
+func (o operator) termOf(key int) uint64 {
+	_, term, err := o.Leader(bounded(o.t), o.GroupOf(fmt.Sprint(key)))
+	must(o.t, err)
+	return term
+}
 
-func logged(t *testing.T, c *local.Cluster, line *regexp.Regexp) (n int) {
-	for _, node := range c.Nodes() {
-		log, err := os.ReadFile(node.Log)
-		must(t, err)
-		n += len(line.FindAll(log, -1))
+// outlastElections returns the terms of so many keys, once no election up to those can cancel a script that is sent on conns.
+func (o operator) outlastElections(keys int, conns ...*conn) (terms []uint64) {
+	for key := range keys {
+		terms = append(terms, o.termOf(key))
+		for _, conn := range conns {
+			conn.served("EXISTS", key) // so its server knows the leader
+		}
 	}
-	return n
+	time.Sleep(2 * o.status().Settings.ElectionTimeout)
+	return terms
+}
+
+// rerunCancelled is for a script that an election has caught, and that was owed a verdict before it could run. A hand-over is an election.
+func (o operator) rerunCancelled(conn *conn, key int, term uint64) {
+	if o.termOf(key) == term {
+		o.t.Fatalf("a script for key %d was not run, though its group has had no new leader", key)
+	}
+	same(o.t, strings.Contains(fmt.Sprint(conn.commit(newID(), "EVAL", runaway, 1, key)), "the script was stopped"), true)
 }
 
 // A group whose last script was short does not wait for its node's rest, so all of them start at once.
@@ -176,35 +191,35 @@ func burstOfRunaways(t *testing.T) {
 	const groups = 64
 	o := operate(t, local.Config{Groups: groups})
 	o.awaitSettled()
-	before, conn := lostLeaders(t, o.Cluster), dial(t, o.Addrs()[0])
+	losses, conn := watchLosses(t, o.Cluster, lostLeader), dial(t, o.Addrs()[0])
+	terms := o.outlastElections(groups, conn)
+	var cancelled []int
 	for _, script := range []string{"return 1", runaway} {
 		for i := range groups {
 			conn.send("REQ", newID(), "EVAL", script, 1, i)
 		}
 		must(t, conn.flush())
-		for range groups {
+		for key := range groups {
 			reply, err := conn.receive()
 			must(t, err)
-			same(t, verdictOf(reply), "committed")
+			if verdictOf(reply) != "committed" {
+				same(t, reply, "[not-applied cancelled 0]")
+				cancelled = append(cancelled, key)
+			}
 		}
 	}
-	same(t, lostLeaders(t, o.Cluster)-before, 0)
+	for _, key := range cancelled {
+		o.rerunCancelled(conn, key, terms[key])
+	}
+	same(t, losses(), 0)
 }
 
 func floodWithRunaways(t *testing.T, groups, scripts int) {
 	o := operate(t, local.Config{Groups: groups})
 	o.awaitSettled()
-	termOf := func(key int) uint64 {
-		_, term, err := o.Leader(bounded(t), o.GroupOf(fmt.Sprint(key)))
-		must(t, err)
-		return term
-	}
-	before, terms := lostLeaders(t, o.Cluster), make([]uint64, groups)
-	for key := range terms {
-		terms[key] = termOf(key)
-	}
-	for _, addr := range []string{o.Addrs()[0], startSidecar(t, o.Cluster).addr} {
-		conn := dial(t, addr)
+	losses, conns := watchLosses(t, o.Cluster, lostLeader), []*conn{dial(t, o.Addrs()[0]), dial(t, startSidecar(t, o.Cluster).addr)}
+	terms := o.outlastElections(groups, conns...)
+	for _, conn := range conns {
 		var cancelled []int
 		for i := range scripts {
 			conn.send("REQ", newID(), "EVAL", runaway, 1, i%groups)
@@ -228,15 +243,11 @@ func floodWithRunaways(t *testing.T, groups, scripts int) {
 				t.Fatalf("reply %d is %v", i, reply)
 			}
 		}
-		// A hand-over is an election, so the scripts that it catches are owed a verdict before they can run.
 		for _, key := range cancelled {
-			if termOf(key) == terms[key] {
-				t.Fatalf("a script for key %d was not run, though its group has had no new leader", key)
-			}
-			same(t, strings.Contains(fmt.Sprint(conn.commit(newID(), "EVAL", runaway, 1, key)), "the script was stopped"), true)
+			o.rerunCancelled(conn, key, terms[key])
 		}
 	}
-	same(t, lostLeaders(t, o.Cluster)-before, 0)
+	same(t, losses(), 0)
 }
 
 // BenchmarkLockScripts takes and releases locks in one group.

@@ -48,12 +48,14 @@ func TestMetricsTellWhatClientsWereTold(t *testing.T) {
 	leader, _ := roles(t, c, "seat")
 	rules, err := os.ReadFile("../deploy/alerts.yml")
 	must(t, err)
-	text := scrape(t, leader)
-	for _, name := range regexp.MustCompile(`verdict_\w+`).FindAllString(string(rules), -1) {
-		if !regexp.MustCompile(`(?m)^` + name + `[ {]`).MatchString(text) {
-			t.Errorf("an alert uses %s, which is not exported", name)
+	t.Run("alerts", func(t *testing.T) {
+		text := scrape(t, leader) + startSidecar(t, c).page("/metrics")
+		for _, name := range regexp.MustCompile(`verdict_\w+`).FindAllString(string(rules), -1) {
+			if !regexp.MustCompile(`(?m)^` + name + `[ {]`).MatchString(text) {
+				t.Errorf("an alert uses %s, which is not exported", name)
+			}
 		}
-	}
+	})
 
 	conn := dial(t, leader.Addr)
 	for range 3 {

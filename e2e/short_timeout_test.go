@@ -108,7 +108,15 @@ func TestAClusterWhoseLinksHaveOutgrownItsElectionTimeoutCanBeBroughtBack(t *tes
 	mustRun(t, "config", "--addr", first.Addr, "set", "election-timeout", "50ms")
 
 	separate(network, 100*time.Millisecond, c.Nodes()...)
-	if reply := answerWithin(t, first, 3*time.Second); reply == "+OK" {
+	reply := answerWithin(t, first, 3*time.Second)
+	if reply == "+OK" { // a leader has outlasted the change, but none can be elected
+		for _, n := range c.Nodes() {
+			n.Kill()
+			must(t, n.Start())
+		}
+		reply = answerWithin(t, first, 3*time.Second)
+	}
+	if reply == "+OK" {
 		t.Fatal("the cluster serves, so there is nothing to mend")
 	}
 

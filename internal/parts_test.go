@@ -19,6 +19,7 @@ func TestPartsDoNotPointToTheirWhole(t *testing.T) {
 	}{
 		{"core/replica", "*Replica", []string{"fetchTarget"}}, // which is the replica's side of an interface
 		{"core/origin", "*Tracker", nil},
+		{"core/origin", "*writes", nil},
 		{"server", "*server", nil},
 		{"server/api", "*conn", []string{"reader"}}, // which drives the connection
 	} {

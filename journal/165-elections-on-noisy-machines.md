@@ -55,7 +55,7 @@ Real processes on four cores, in turn:
 The monitor's changes alone left `noisy` at 122 elections in 20 s, from 128: timeouts and the balancer made nearly all of them. **`noisy` still misses the target of a quiet cluster.** Its stops can follow each other, and so exceed the timeout.
 On one machine an election is cheap, so fewer of them did not make writes quicker.
 
-On [a quiet machine](../results/current/health.txt), a freeze at 500,000 operations a second cost at most 63, 67 and 336 ms before, and 68, 58 and 70 now. The 336 was on a noisy host.
+On a quiet machine (`git show f7a66b02:results/current/health.txt`), a freeze at 500,000 operations a second cost at most 63, 67 and 336 ms before, and 68, 58 and 70 now. The 336 was on a noisy host.
 With busy loops beside one node, a closed loop served 1.62, 1.50 and 1.44M a second before, and 1.43, 1.46 and 1.71M now. Nothing failed.
 
 On fifteen machines, an early version had no election in two closed loops of 10 s, and the old code had four in one. Those hosts were kinder than the ones that gave 427, so that run has not been repeated.

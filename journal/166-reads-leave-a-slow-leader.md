@@ -31,7 +31,7 @@ Replicas that were only stopped at random made no verdict late, in one run of ea
 
 ## What we got wrong
 
-1. **Chance raised the share faster than it fell.** The first version (3904b2ea) needed only twice the others' queue. On [a quiet machine](../results/current/health.txt), a sale of 800,000 a second then took 10.3 to 10.9 cores against 8.2 to 9.8, and its median write 12 to 14 ms against 10.
+1. **Chance raised the share faster than it fell.** The first version (3904b2ea) needed only twice the others' queue. On a quiet machine (`git show f7a66b02:results/current/health.txt`), a sale of 800,000 a second then took 10.3 to 10.9 cores against 8.2 to 9.8, and its median write 12 to 14 ms against 10.
    The others' queues now count as 10 ms longer, over several periods. The sale then took 8.4 and 7.3 cores against 8.8 and 7.6, with the same median.
 2. **Where every link is full, a spread read crosses two of them.** A closed loop fell from 90,000 a second to 45,000 and 76,000. Halving the share when followers are slower, and waiting to see each step's effect, brought it back to 90,000.
 3. **The survivors of a lost zone sent the readers back.** On fifteen machines the leader sent 270 to 300 MB a second, and its two followers 100. By the code, a node that avoided three of its four neighbours took itself for the bad one, and told clients so.

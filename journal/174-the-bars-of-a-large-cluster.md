@@ -49,7 +49,7 @@ The helper `onVolumes` mounts its volumes in order, so that one can lie in anoth
 
 ## Every bar
 
-On a quiet 32-core machine, unless it says otherwise. [The output](../results/current/scale.txt) is kept.
+On a quiet 32-core machine, unless it says otherwise. The output (`git show f7a66b02:results/current/scale.txt`) is kept.
 
 | Bar | Figure | Commit | | Designs measured against a miss |
 |---|---|---|---|---|

@@ -40,7 +40,7 @@ So flow control has lost one rule and gained one, and is no less code.
 
 ## The bar is still missed with 200 clients
 
-We took the runs above to mean that it nearly held. It does not. `compare/overload.sh` gives the generator twelve cores, and [all six of its runs](../results/current/credit.txt) had refusals: 15,151 to 60,941, against 1,339 to 85,381 at 72943cd1.
+We took the runs above to mean that it nearly held. It does not. `compare/overload.sh` gives the generator twelve cores, and all six of its runs (`git show f7a66b02:results/current/credit.txt`) had refusals: 15,151 to 60,941, against 1,339 to 85,381 at 72943cd1.
 The median is worse, 21,000 against 8,000, at offered rates that differ from run to run. All had refusals before the fault. With four clients, neither build refused anything in nine runs.
 
 Our guess is that a generator with few cores sends larger packets, and lags, which lengthens its span. Both flatter the runs above and in [184](184-refusals-do-not-choose-the-span.md). With twelve, nearly every call would be its own packet, and the nodes' four cores the limit. Those runs were not traced.

@@ -41,7 +41,7 @@ We kept rule 1's limit, since thousands of connections could otherwise hold up a
 
 ## On the day's final code, P1 stays open
 
-Meanwhile a64d9385 stopped a refusing client from taking the shortest span. These runs have both changes, against 72943cd1 ([all of them](../results/current/surge.txt)). They leave out those in which the host took over 40 s.
+Meanwhile a64d9385 stopped a refusing client from taking the shortest span. These runs have both changes, against 72943cd1 (`git show f7a66b02:results/current/surge.txt` has all of them). They leave out those in which the host took over 40 s.
 
 | The last verdict inside the client, ms | 72943cd1 | Rules 1 and 3 | All three |
 |---|---|---|---|

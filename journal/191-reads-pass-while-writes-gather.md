@@ -57,7 +57,7 @@ Another sitting, with the second fix of [190](190-two-causes-of-a-slower-closed-
 **We chose 0.5 ms first, wrongly:** the search had seen only the closed loop, and at 1.4M that cost over a quarter more. What is kept costs 5 to 12% more at a fixed rate, for writes that settle 1.1 to 1.7 ms sooner.
 The last row gained 2 to 6% in both sittings. It is not built, and is the next thing to try.
 
-[Whole runs with 5M keys](../results/current/peak-pace.txt) meet the bar of 2.0M a second, and miss that of 175,000 a core-second. The profile is flat. In percent: shards 44, of which applying is 12 and serving reads 7; reading clients 13; replying 12; peers' frames 12; waking and sleeping 7; the log 4.
+Whole runs with 5M keys (`git show f7a66b02:results/current/peak-pace.txt`) meet the bar of 2.0M a second, and miss that of 175,000 a core-second. The profile is flat. In percent: shards 44, of which applying is 12 and serving reads 7; reading clients 13; replying 12; peers' frames 12; waking and sleeping 7; the log 4.
 Profile-guided compilation showed no gain beyond the noise.
 
 No test was changed.

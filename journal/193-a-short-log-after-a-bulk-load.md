@@ -10,7 +10,7 @@ The pacer was the cause. It gives snapshots three bytes for four of the log's, w
 
 ## Options
 
-Five nodes on 32 EPYC cores, 20 s with 60,000 in flight. Each row is one run, and each block is a sitting on another host. [The output](../results/current/short-log.txt) is kept.
+Five nodes on 32 EPYC cores, 20 s with 60,000 in flight. Each row is one run, and each block is a sitting on another host. The output (`git show f7a66b02:results/current/short-log.txt`) is kept.
 
 | | Load, s | A node's log files after it, MB | Most GB | Thousands a second | Write p99 | Read p99 |
 |---|--:|--:|--:|--:|--:|--:|

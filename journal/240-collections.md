@@ -79,4 +79,4 @@ A model that tested hashes found that `MATCH *` and 100 bytes, on a name of a me
 | List | the position | the position | For `LINSERT`, a longer name falls between two. |
 | Stream | the ID | its milliseconds | `Meta` has the last ID, and keeps an empty stream present. Groups, consumers and pending entries are further parts, with the group's number as their order. |
 
-Lists are argued, not built. [Streams](288-streams.md) took another layout. The test of the base does use parts and `Meta`.
+[Lists](360-lists.md) are built so. [Streams](288-streams.md) took another layout. The test of the base does use parts and `Meta`.

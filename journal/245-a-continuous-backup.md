@@ -61,6 +61,8 @@ A base carries each group's members, since a change of members in the log is jud
 
 ## What it costs
 
+[Entry 341](341-the-archives-bars.md) has later changes and figures.
+
 The bars, at 400,000 writes a second: a loss of under 2 s, at most 10% of the rate and 25% of the write p99, and replay five times as fast as the sale.
 
 **On a 32-core machine,** with five nodes, the generator and the archiver, and the archive in a folder on the nodes' disk. Runs were in turn. No answer was wrong.

@@ -1,6 +1,6 @@
 # 252. Why a long script is slow
 
-**Problem.** Three nodes serve a loop of 20,000 turns in 4.5 ms, and Valkey in 0.15. The guide's `best.lua` falls off a cliff above 500 seats. This entry has the cause; nothing is mended yet.
+**Problem.** Three nodes serve a loop of 20,000 turns in 4.5 ms, and Valkey in 0.15. The guide's `best.lua` falls off a cliff above 500 seats. This entry has the cause, and [326](326-a-faster-interpreter.md) and [327](327-scripts-rest-for-their-real-time.md) the remedies.
 
 `BenchmarkUsual`, in `core/lua`, runs the interpreter alone. One run, on a busy machine:
 

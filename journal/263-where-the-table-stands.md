@@ -1,6 +1,6 @@
 # 263. Where the table of overload stands
 
-**It does not hold yet.** [The results](../results/overload.md) have three runs of eleven rows. No row has five, and the other rows were not run on this build.
+**It does not hold yet.** The results of ea40ab54, [since replaced](304-the-table-of-overload.md), have three runs of eleven rows. No row has five, and the other rows were not run on this build.
 
 | Target | |
 |---|---|

@@ -81,4 +81,4 @@ Tests that changed, since the mechanism that they named is gone:
 - TestNoScriptCanGiveAnErrorThatSpeaksForTheServer lets a script say `BADCART` and `TORN`, which are new in the table of errors. Old gateways' scripts always have.
 
 **Not explained.** The new tests passed 20 runs of `.ci/stress`. With `-race` as well, on three cores, TestCartsStayWholeWhileLeadersAreKilled failed in the three runs that ended, after 127 to 362 s. Their output was lost.
-Six further runs did not end within 135 or 215 s, and their nodes held hundreds of elections. So it probably waited in vain for a starved cluster, but no message shows that. The test is unchanged.
+Six further runs did not end within 135 or 215 s, and their nodes held hundreds of elections. So it probably waited in vain for a starved cluster, but no message shows that. The test is unchanged. [Entry 353](353-a-second-test-of-carts-flushes-and-reads.md) has the message.

@@ -44,7 +44,7 @@ Ten million entries took 31.3 B each on a real node, and a million took 31.1 in 
 | `XTRIM` of 9.3 million, which keeps 1,000 and 4,096 pending | 75 |
 | `XTRIM` to half, refused | 27 |
 
-Half of the trimmed memory was free after 8 s. [The results](../results/streams.md) have the rates beside Valkey.
+Half of the trimmed memory was free after 8 s. [The results](../results/collections.md) have the rates beside Valkey.
 
 Strings run no new code in the core, and three tests for nil in `front`. `BenchmarkSale/decided`, run twice side by side with its parent, took 56.5 against 56.9 µs, and 49.7 against 52.1.
 Run in turn, `BenchmarkSale/whole` took 48 to 63 against 39 to 48. So a cost of 2% can be neither shown nor ruled out here: one binary of `BenchmarkPipeline` took 0.45 to 0.89 ms, and its parent 0.47 to 0.74.

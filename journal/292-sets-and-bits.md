@@ -1,7 +1,7 @@
 # 292. Sets, bits and `struct`
 
 Sets needed nothing new of [the base](240-collections.md): a member is a name without a payload. Their unions reuse those of sorted sets, and `ZUNION` now takes a set, as in Redis.
-[The results](../results/sets.md) have the rates.
+[The results](../results/collections.md) have the rates.
 
 ## Decisions
 

@@ -18,7 +18,7 @@ Errors have no twins, so the text of `NOGROUP` shows the stored name.
 **`FLUSHDB`, `KEYS` and `DBSIZE` are several calls, made by the connection's reader.** A goroutine of their own could go on deleting after the client had given up and written anew.
 One atomic flush would need the leader's forecast to list a tag, and would stall the shard. So a flush can end half done, and has a code of its own for that, `UNFINISHED`.
 Of 413,000 keys, `DBSIZE` took 0.43 s and `FLUSHDB` 2.4 s. We expected `--timeout` to end it, but a queue that is served is not charged to that.
-A flush also went on for the 400 ms of its lease after a hang-up, so it now looks for its client before each page. The tag costs nothing that [the rates](../results/sets.md) can show.
+A flush also went on for the 400 ms of its lease after a hang-up, so it now looks for its client before each page. The tag costs nothing that [the rates](../results/collections.md) can show.
 
 ## Checks
 

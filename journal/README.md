@@ -255,6 +255,11 @@ Models wrote and checked all of it. An entry describes the code of its time, and
 - [277. Reading past a command that waits](277-reading-past-a-command-that-waits.md)
 - [278. One deadline is not built](278-one-deadline-is-not-built.md)
 - [279. The scripts of plain writes, again](279-the-scripts-of-plain-writes-again.md)
+- [344. Vouching on a timer](344-vouching-on-a-timer.md)
+- [345. A folder's sync that finds no room](345-a-folder-sync-that-finds-no-room.md)
+- [346. Shelving a stopped replica](346-shelving-a-stopped-replica.md)
+- [347. Signals for balancers, and limits that move](347-signals-for-balancers.md)
+- [348. Regions under a real sale](348-regions.md)
 - [291. Testing where the new features meet](291-testing-where-features-meet.md)
 - [288. Streams: blocks of entries, the newest in the head](288-streams.md)
 - [289. Blocking reads wait in `front`](289-blocking-reads.md)
@@ -267,3 +272,63 @@ Models wrote and checked all of it. An entry describes the code of its time, and
 - [296. A review of carts and rows of seats](296-a-review-of-carts-and-rows.md)
 - [298. A review of the critical path](298-a-review-of-the-critical-path.md)
 - [300. A review of connections, and of changed tests](300-a-review-of-connections-and-changed-tests.md)
+- [333. Java, asyncio, and replies that belong to another call](333-java-asyncio-and-crossed-replies.md)
+- [334. The example shop](334-the-example-shop.md)
+- [335. The outbox behind ten million writes](335-the-outbox-behind-ten-million-writes.md)
+- [352. Old IDs between outages](352-old-ids-between-outages.md)
+- [338. Loading and removing a show](338-loading-and-removing-a-show.md)
+- [353. A second test of carts, flushes and reads](353-a-second-test-of-carts-flushes-and-reads.md)
+- [311. Verdicts in a surge](311-verdicts-in-a-surge.md)
+- [396. A full link](396-a-full-link.md)
+- [397. Confirms in a cancelled backlog, and 470 clients](397-confirms-in-a-cancelled-backlog.md)
+- [312. A hot group leaves a narrow link](312-a-hot-group-leaves-a-narrow-link.md)
+- [318. Few packets between nodes](318-few-packets-between-nodes.md)
+- [319. One entry for all homes](319-one-entry-for-all-homes.md)
+- [301. A floor under the window](301-a-floor-under-the-window.md)
+- [302. The node proves an overload](302-the-node-proves-an-overload.md)
+- [303. A surge from four clients](303-a-surge-from-four-clients.md)
+- [304. The table of overload, with the node as judge](304-the-table-of-overload.md)
+- [339. One show from an archive](339-one-show-from-an-archive.md)
+- [340. A shorter lead for IDs](340-a-shorter-lead-for-ids.md)
+- [341. The archive's loss, and its cost in the tail](341-the-archives-bars.md)
+- [326. A faster interpreter, with the same steps](326-a-faster-interpreter.md)
+- [327. Scripts rest for their real time](327-scripts-rest-for-their-real-time.md)
+- [328. Node's connections, and the feed's pause](328-nodes-connections-and-the-feeds-pause.md)
+- [310. Failovers among many clients](310-failovers-among-many-clients.md)
+- [355. Where the time goes in the sale](355-where-the-time-goes.md)
+- [356. A gap between packets](356-a-gap-between-packets.md)
+- [357. Homes, for hot groups and weak hosts](357-homes-for-hot-groups-and-weak-hosts.md)
+- [358. Leaders, by what a host leaves](358-leaders-by-what-a-host-leaves.md)
+- [320. Loops, prefetching, and what else did not pay](320-what-did-not-pay.md)
+- [329. What an ordinary connection costs](329-what-an-ordinary-connection-costs.md)
+- [360. Lists: places as names, and pops without a search](360-lists.md)
+- [321. The bars of speed, again](321-the-bars-of-speed-again.md)
+- [313. A vote that was never synced](313-a-vote-that-was-never-synced.md)
+- [372. More parts for a replica and for an origin](372-parts-of-a-replica-and-of-an-origin.md)
+- [373. The three gates on large work stay apart](373-three-gates-on-large-work.md)
+- [365. A review of leads, loads, healing and clients](365-a-review-of-leads-loads-and-clients.md)
+- [366. A check of the tests that entries 301 to 361 changed](366-a-check-of-changed-tests.md)
+- [361. Messages go through the log, and come out of the feed](361-messages-in-the-log.md)
+- [367. The archive after a bulk load](367-the-archive-after-a-bulk-load.md)
+- [368. A harness for the sale of an hour](368-the-sale-of-an-hour.md)
+- [375. Each correction of `health`, turned off](375-each-correction-of-health-turned-off.md)
+- [376. The benchmarks of faults and of fleets stay apart](376-two-benchmarks-stay-apart.md)
+- [378. A review of lists, blocking pops and messages](378-a-review-of-lists-and-messages.md)
+- [380. Chance failures of the server's tests](380-chance-failures-of-the-servers-tests.md)
+- [359. Two tests that failed once](359-two-tests-that-failed-once.md)
+- [384. Tests on real clocks run apart from the heavy jobs](384-real-clocks-apart-from-heavy-jobs.md)
+- [385. Tests that took a steady machine for granted](385-tests-that-took-a-steady-machine-for-granted.md)
+- [415. A busy reader lost sight of a client with TLS](415-a-busy-reader-lost-sight-of-tls.md)
+- [409. The sale of an hour](409-the-sale-of-an-hour.md)
+- [410. The bars of speed, at the end](410-the-bars-of-speed-at-the-end.md)
+- [407. A shorter manual](407-a-shorter-manual.md)
+- [408. Details that left the manual](408-details-that-left-the-manual.md)
+- [388. A Redis as the judge of the new types](388-a-redis-as-the-judge.md)
+- [392. A review of the shop, signals, regions and the last fixes](392-a-review-of-the-shop-signals-and-regions.md)
+- [402. Where a cart's time goes](402-where-a-carts-time-goes.md)
+- [403. The last bars of collections](403-the-last-bars-of-collections.md)
+- [389. The promises, checked with the new features](389-the-promises-checked-with-the-new-features.md)
+- [414. The manual, followed by a newcomer](414-the-manual-followed-by-a-newcomer.md)
+- [417. The last runs on machines](417-the-last-runs-on-machines.md)
+- [416. A check of the last changed tests](416-a-check-of-the-last-changed-tests.md)
+- [418. Fresh seeds, and the last runs of CI](418-fresh-seeds-and-the-last-runs-of-ci.md)

@@ -49,8 +49,20 @@ func TestTheWindowOfIDs(t *testing.T) {
 		s.dated(-5*time.Minute-since, record.Committed, ":8")
 		s.readDated("0000000a")
 	}
+	loseMajority := func(s *story) {
+		for _, node := range []string{"x", "y", "z"} {
+			s.Faults = append(s.Faults, record.Fault{Kind: record.Down, Node: node, Start: s.now, End: s.now + 100*ms})
+		}
+		s.now += 100 * ms
+	}
 	expectBorders(t, "id-window", []border{
 		{"ahead, and answered", time.Minute, 62 * time.Second, func(s *story, d time.Duration) {
+			s.dated(d, record.Committed, ":8")
+			s.now += time.Hour
+			s.readDated("0000000a")
+		}},
+		{"ahead of a lower id-lead", time.Second, 3 * time.Second, func(s *story, d time.Duration) {
+			s.IDLead = time.Second
 			s.dated(d, record.Committed, ":8")
 			s.now += time.Hour
 			s.readDated("0000000a")
@@ -80,6 +92,41 @@ func TestTheWindowOfIDs(t *testing.T) {
 		{"service since a long outage", 20 * time.Second, 22 * time.Second, func(s *story, d time.Duration) {
 			s.serve(d)
 			expired(s, 50*time.Second)
+		}},
+		{"service between repeated outages", 1500 * ms, 2500 * ms, func(s *story, d time.Duration) {
+			for range 30 {
+				loseMajority(s)
+				s.serve(d)
+			}
+			expired(s, 40*time.Second)
+		}},
+		{"service since repeated outages", 1500 * ms, 2500 * ms, func(s *story, d time.Duration) {
+			for range 30 {
+				s.serve(1500 * ms)
+				loseMajority(s)
+			}
+			s.serve(d)
+			expired(s, 40*time.Second)
+		}},
+		{"expired before repeated outages", 44 * time.Second, 50 * time.Second, func(s *story, d time.Duration) {
+			s.serve(30 * time.Second)
+			for range 30 {
+				loseMajority(s)
+				s.serve(1400 * ms)
+			}
+			expired(s, d)
+		}},
+		{"service since the founding", 1500 * ms, 2500 * ms, func(s *story, d time.Duration) {
+			for _, node := range []string{"x", "y", "z"} {
+				s.Faults = append(s.Faults, record.Fault{Kind: record.Empty, Node: node, Start: s.now - 100*ms, End: s.now})
+			}
+			due := s.now
+			s.serve(d)
+			for range 30 {
+				loseMajority(s)
+				s.serve(1400 * ms)
+			}
+			expired(s, s.now-due)
 		}},
 		{"expired by a shortened period", 30 * time.Second, 32 * time.Second, func(s *story, d time.Duration) {
 			s.serve(30 * time.Second)

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 	"time"
@@ -9,13 +10,20 @@ import (
 )
 
 const (
-	// farthestAhead is the minute of docs/protocol.md, and a second for the nodes' clocks.
-	farthestAhead = time.Minute + time.Second
+	// clockSlack is added to the setting id-lead, for the nodes' clocks.
+	clockSlack = time.Second
 
 	// floorLag is the service after which a group has surely forgotten an old ID. It keeps IDs for up to 10 s
 	// after an outage, and a further outage in that time can make it wait for as long again.
 	floorLag = 20*time.Second + time.Second
+
+	// After an outage, an ID may stay valid for the longer of these.
+	shortestExtra = 2 * time.Second
+	extraTimeouts = 10
 )
+
+// idLead returns how far ahead an ID may be dated.
+func (j *judge) idLead() time.Duration { return cmp.Or(j.IDLead, time.Minute) }
 
 // A service is an instant at which a group was seen to commit a write promptly.
 type service struct {
@@ -63,7 +71,7 @@ func (j *judge) outsideWindow(w *write, c *record.Call) bool {
 	if !leftOpen(c) {
 		latest = min(latest, c.Done)
 	}
-	if date-farthestAhead > latest {
+	if date-j.idLead()-clockSlack > latest {
 		return true
 	}
 	asOf, period := c.Sent-j.outageBefore(c), time.Duration(0)
@@ -72,7 +80,20 @@ func (j *judge) outsideWindow(w *write, c *record.Call) bool {
 			period = max(period, r.Period)
 		}
 	}
-	return asOf-date > period+floorLag
+	return asOf-date > period+floorLag && !j.keptByOutages(c, date+period)
+}
+
+// keptByOutages reports whether the call's group has lost its majority so often, since an ID was due to expire, that
+// docs/protocol.md lets the ID be valid still: it never had a majority for the whole of the extra time that follows an outage.
+// The wait of empty nodes for their founding is one.
+func (j *judge) keptByOutages(c *record.Call, due record.Time) bool {
+	extra := max(shortestExtra, extraTimeouts*j.ElectionTimeout)
+	for at := c.Sent; at >= due; at -= j.ElectionTimeout {
+		if !j.lacksMajority(at-extra, at, append(slices.Clip(absent), record.Rejoining, record.Empty)) {
+			return false
+		}
+	}
+	return true
 }
 
 // leftOpen reports whether a node may still hold the call after its end.

@@ -35,7 +35,7 @@ func (r *Recorder) dial(node string, tagged bool, timeout time.Duration) (*conn,
 	if r.mix.TLS != nil {
 		_, err = c.ask("AUTH", r.mix.User, r.mix.Secret)
 	} else if r.mix.Greet {
-		_, err = c.ask("PING")
+		_, err = c.ask("ECHO", "hello") // PING fails at a node that has yet to serve
 	}
 	if tagged && err == nil {
 		_, err = c.ask("HELLO", "3")

@@ -89,6 +89,14 @@ export class Verdict {
   }
 
   /**
+   * Makes any read, and returns its reply.
+   * @param {(string | number)[]} command @returns {Promise<any>}
+   */
+  read(command) {
+    return this.#proxy.ask("ONCE", newId(), ...command); // so that a write, given by mistake, is not repeated
+  }
+
+  /**
    * Reads keys. Those of one tag are read at one instant.
    * @param {string[]} keys @returns {Promise<(string | null)[]>}
    */

@@ -2,6 +2,7 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import slotOf from "cluster-key-slot";
 import { Redis } from "ioredis";
+import { callInFrame } from "./frames.mjs";
 import { decode, encode } from "./text.mjs";
 
 /** The command is wrong or not allowed. This call changed nothing. */
@@ -20,6 +21,7 @@ export class Unexecuted extends Unavailable {}
 // group, within one of 64 ranges of slots. One for each command would not survive a burst (journal 141).
 const SLOTS = 16384, RANGES = 64;
 const CART_LISTS = 16; // the tags of the carts' records
+const MAY_BLOCK = new Set("CHANGES XREAD XREADGROUP BLPOP BRPOP BLMPOP BLMOVE BRPOPLPUSH BZPOPMIN BZPOPMAX BZMPOP".split(" "));
 
 export class Connections {
   /** @type {Redis[]} those of the slots, and then those of CART WAIT and CHANGES, which block */
@@ -63,7 +65,7 @@ export class Connections {
    * @param {number} deadline @param {string} name @param {(string | number)[]} args @returns {Promise<any>}
    */
   async askUntil(deadline, name, args) {
-    const writes = name === "REQ" || name === "CANCEL", passing = writes ? /^(NOTREADY|REFUSED)/ : /^(NOTREADY|REFUSED|OOM)/;
+    const writes = name === "REQ" || name === "CANCEL", passing = writes ? /^(NOTREADY|REFUSED)/ : /^(NOTREADY|REFUSED|OOM|COPYREFUSED|UNKNOWN)/;
     const words = args.map(encode).filter((word) => word !== null && word !== undefined);
     if (words.length < args.length) throw new Refused("an argument is missing, or has half of a surrogate pair");
     for (let first = true, unexecuted = writes; ; first = false) {
@@ -79,8 +81,8 @@ export class Connections {
         problem = replied ? error.message : `no answer from the proxy: ${error.message}`;
         if (problem.startsWith("TRIMMED")) throw new Trimmed(problem);
         if (replied && !passing.test(problem)) {
-          // An error speaks only for its own attempt, and EXPIRED not even for that.
-          const certain = first && !problem.startsWith("EXPIRED");
+          // An error speaks only for its own attempt, and these two not even for that.
+          const certain = first && !/^(EXPIRED|COMMITTED)/.test(problem);
           throw new (certain ? Refused : Unavailable)(problem);
         }
       }
@@ -92,8 +94,8 @@ export class Connections {
 
   /** @param {(string | number)[]} words */
   #placeFor(words) {
-    if (words[0] === "CHANGES") return this.#block();
-    const [name, verb, cart] = words[0] === "REQ" ? words.slice(2) : words;
+    const [name, verb, cart] = words[0] === "REQ" || words[0] === "ONCE" ? words.slice(2) : words;
+    if (MAY_BLOCK.has(String(name))) return this.#block();
     if (name !== "CART") return this.#placeOf(keyOf(words));
     const list = Buffer.from(String(cart)).reduce((sum, byte) => sum + byte, 0) % CART_LISTS;
     // The waits of one connection run side by side, so a slow one delays only the replies of others.
@@ -116,8 +118,9 @@ export class Connections {
     if (this.#connections[place]?.status === "end") delete this.#connections[place];
     const connection = this.#connections[place] ??= this.#connect();
     try {
-      const option = name === "CANCEL" && connection.call("CLIENT", "SETINFO", "WON", "yes"); // the result alone may not tell who won
-      const [, reply] = await Promise.all([option, connection.callBuffer(name, words)]);
+      const option = name === "CANCEL" && callInFrame(connection, "CLIENT", ["SETINFO", "WON", "yes"]); // the result alone may not tell who won
+      const answer = callInFrame(connection, name, words);
+      const reply = option ? (await Promise.all([option, answer]))[1] : await answer;
       return name === "SEATMAP" ? reply : decode(reply); // bits are not text
     } catch (e) {
       const broken = /** @type {Error} */ (e).name !== "ReplyError";
@@ -152,7 +155,7 @@ export function slotOfKey(key) {
  */
 function keyOf(words) {
   const name = String(words[0]).toUpperCase();
-  if (name === "REQ" || name === "SINCE") return keyOf(words.slice(2));
+  if (name === "REQ" || name === "ONCE" || name === "SINCE") return keyOf(words.slice(2));
   if (name.startsWith("EVAL") || name === "SCANV" || name === "TXN" && /^then$/i.test(String(words[1]))) return String(words[3]);
   return String(words[name === "TXN" || name === "MSETEX" ? 2 : 1]);
 }

@@ -44,6 +44,7 @@ capacity and closed) stand for several.`,
   verdict bench faults capacity all return=15s --keys 2000000 --count 20 --out faults.json
   verdict bench faults all-slow --capacity 800000 --server /tmp/old --generator /tmp/old
   verdict bench faults closed all-busy all-overload --node-cores 4 --overload 10 --clients 200
+  verdict bench faults hour --retention 5m --rate 600000 --keys 500000 --clients 300 --strict
   verdict bench faults idle --nodes 320`,
 		Args: cobra.MinimumNArgs(1),
 	}
@@ -110,13 +111,14 @@ func addFaultFlags(f *pflag.FlagSet, cfg *faultbench.Config) {
 	f.StringArrayVar(&cfg.Cluster.Env, "node-env", nil, "a variable for every node, as in GOMAXPROCS=1; may be repeated")
 	f.StringArrayVar(&cfg.BenchFlags, "bench-flag", nil, "a flag for the generator, as in --bench-flag=--spread-reads; may be repeated")
 	f.IntVar(&cfg.Pending, "pending", 20_000, "holds in the kinds pending, forwarded and pending-sale")
-	f.IntVar(&cfg.BacklogWrites, "backlog-writes", 20_000, "writes that gather in the kind backlog")
+	f.IntVar(&cfg.BacklogWrites, "backlog-writes", 20_000, "writes that gather in the kinds backlog and woken")
 	f.IntVar(&cfg.BacklogSize, "backlog-size", 384, "bytes in each of their values")
 
 	// --record also checks that the answers were true (no gain to measure). It is off because recording takes CPU
 	// from what is being timed. Use it after a change to the core. See journal/24-judging-histories.md.
 	f.BoolVar(&cfg.Record, "record", false, "record each sale's history, and judge it as 'verdict check' does")
 	f.StringVar(&cfg.Cluster.Dir, "dir", "", "`folder` on the disk to use (default: the temporary one)")
+	f.StringVar(&cfg.ArchiveDir, "archive-dir", "", "`folder` for the archive of the kind hour (default: beside the nodes)")
 	f.StringVar(&cfg.Keep, "keep", "", "keep each trial's logs and history in this `folder`")
 }
 

@@ -21,7 +21,7 @@ func init() {
 	cmd := &cobra.Command{
 		Use:   "import {URL | --rdb FILE}",
 		Short: "Copy the keys of a Redis server, cluster or RDB file",
-		Long: `Copy every string, hash, set, sorted set and stream of a Redis database, with its time to live,
+		Long: `Copy every string, hash, list, set, sorted set and stream of a Redis database, with its time to live,
 and then compare the two stores.
 Stop Redis's writers first. Redis and its file are only read.
 

@@ -27,23 +27,28 @@ that was found by --until. It then needs memory for one copy of all the data,
 and refuses while a node of the old cluster answers.
 
 Stop the old cluster first. Writes made after the backup are lost, and their request
-IDs get EXPIRED. So do new IDs for about a minute, since they look just the same.
+IDs get EXPIRED. So do new IDs for a minute, or the backup's id-lead, since they look the same.
 
 With another number of groups, keys keep their versions and the time that they had
 left, but no outcome is kept: every request ID of the old cluster gets EXPIRED.
 
 If the file was salvaged, the new cluster succeeds the old one: an old node that dials
 a new one stops for good. The restore of an ordinary backup stops nothing.`,
-		Example: "  verdict restore sale.backup --addr 10.0.0.1:7400 --nodes 10.0.0.1:7500,10.0.0.2:7500,10.0.0.3:7500",
-		Args:    cobra.ExactArgs(1),
+		Example: `  verdict restore sale.backup --addr 10.0.0.1:7400 --nodes 10.0.0.1:7500,10.0.0.2:7500,10.0.0.3:7500
+  verdict restore sale.archive --until 2030-05-01T10:00:00Z --tag 'gig42:*' >gig42.jsonl`,
+		Args: cobra.ExactArgs(1),
 	}
 	r := newSlowRemote(cmd, time.Hour)
 	var req server.InitRequest
 	addFoundingFlags(cmd, &req)
 	cmd.Flags().IntVar(&req.Groups, "groups", 0, "consensus groups (default: as in the backup)")
 	choice := addArchiveFlags(cmd)
+	tags := cmd.Flags().StringArray("tag", nil, "found nothing, but print the keys whose tag matches this `pattern`, for 'verdict load'; may be repeated")
 
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if len(*tags) > 0 {
+			return writeOutTags(cmd, args[0], choice, *tags)
+		}
 		req.Settings = chosenSettings(cmd.Flags())
 		f, c, err := restoreFrom(cmd, r, args[0], choice, req)
 		if err != nil {

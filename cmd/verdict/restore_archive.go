@@ -29,7 +29,7 @@ func addArchiveFlags(cmd *cobra.Command) *archiveChoice {
 		return nil
 	})
 	// --beside-old restores without stopping the sale. It is off because two clusters can sell one seat, and execute one ID.
-	// Give it for a drill, or to read old values. See journal/245-a-continuous-backup.md.
+	// Give it for a drill. See journal/245-a-continuous-backup.md.
 	cmd.Flags().BoolVar(&c.besideOld, "beside-old", false, "restore an archive though its cluster still answers; no gateway may then use the new one")
 	return c
 }

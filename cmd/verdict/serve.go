@@ -93,9 +93,16 @@ those files again when they change, and on SIGHUP.`,
 	// measured). It is off because the promises are in election timeouts, and stretch with it. Use it only until
 	// 'config set' has stored a longer one. See journal/53-settings-belong-to-the-cluster.md.
 	f.DurationVar(&cfg.MinElectionTimeout, "min-election-timeout", 0, "lengthen this node's election timeout to this, if the cluster's is too short to elect a leader")
+	// --vouch-after lets a bare majority serve after a reboot with no operator. It is off because a start from an old copy of the disk
+	// could then lose acknowledged writes. Use it where disks are never restored or copied. See journal/344-vouching-on-a-timer.md.
+	f.DurationVar(&cfg.VouchAfter, "vouch-after", 0, "vouch for this disk once a bare majority has waited so long beyond the grace period; can lose writes if the disk is an old copy (default: never)")
 	f.Var((*memoryLimit)(&cfg.MemoryLimit), "memory-limit", "data, such as 8GiB, at which this node's groups stop growing, or none (default: just under half of the process's memory)")
 	f.Var((*byteSize)(&cfg.ProcessMemory), "process-memory", "memory that the process may use, if it shares its machine (default: the least of the machine's, its cgroup's and its ulimits)")
 	f.Var((*byteSize)(&cfg.FeedSize), "feed-size", "memory for the latest changes, which CHANGES reads; at most a quarter of the process's (default: 64MiB, or a 64th of that if less)")
+	// --slow-scripts gives tests a backlog that takes the same time on any machine. It is off, and hidden, because it makes long
+	// scripts up to ten times slower. See journal/327-scripts-rest-for-their-real-time.md.
+	f.BoolVar(&cfg.SlowScripts, "slow-scripts", false, "rest for 80 ns after each step of a long script")
+	f.Lookup("slow-scripts").Hidden = true
 	// TLS keeps strangers from reading the traffic and from passing for nodes (a gain in safety, not measured). It
 	// is off because it needs certificates; it also takes up to a fifth more server CPU an operation
 	// (results/current.md). Turn it on to listen beyond loopback. See journal/40-shutting-the-doors.md.

@@ -109,6 +109,7 @@ func printStatus(w io.Writer, s server.Status) {
 	printRoom(w, s.Nodes)
 	printUnnamed(w, s)
 	printUnmarked(w, s.Nodes)
+	printHazards(w, s.Nodes)
 	printMajorities(w, s.Majorities)
 	printStopped(w, s.Nodes)
 	for _, o := range s.Outages {
@@ -126,6 +127,15 @@ func printMajorities(w io.Writer, zones []placement.ZoneMajority) {
 func printUnmarked(w io.Writer, nodes []server.NodeStatus) {
 	if names := namesWhere(nodes, func(n server.NodeStatus) bool { return n.Unmarked }); names != "" && len(nodes) > 1 {
 		fmt.Fprintf(w, "These nodes keep no sync mark, so a restart of the process counts as one of the machine (see --marks): %s.\n", names)
+	}
+}
+
+func printHazards(w io.Writer, nodes []server.NodeStatus) {
+	if names := namesWhere(nodes, func(n server.NodeStatus) bool { return n.Volatile }); names != "" {
+		fmt.Fprintf(w, "These nodes keep their data in memory, so a power cut would lose it (see --data): %s.\n", names)
+	}
+	if names := namesWhere(nodes, func(n server.NodeStatus) bool { return n.Blind }); names != "" {
+		fmt.Fprintf(w, "The kernels of these nodes hide cuts in the network, so a plain write can take effect late (use REQ): %s.\n", names)
 	}
 }
 

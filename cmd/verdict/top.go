@@ -94,6 +94,9 @@ func printTop(w io.Writer, top server.Top) {
 	if len(top.Silent) > 0 {
 		fmt.Fprintln(w, "no figures from", strings.Join(top.Silent, " "))
 	}
+	for _, c := range top.Crowds {
+		fmt.Fprintf(w, "hot tags share group %d: {%s}; 'verdict tags' keeps new shows apart\n", c.Group, strings.Join(c.Tags, "} {"))
+	}
 	table := newTable(w, counts+"GROUP\tTAG")
 	for _, t := range top.Tags {
 		fmt.Fprintf(table, "%s\t%d\t%s\n", cells(t.Count), t.Group, t.Name)

@@ -9,7 +9,7 @@ cluster: ""
 zones: []
 nodesPerZone: 5
 
-# A job founds the cluster, if its nodes are all empty. Turn this off to found it by 'verdict restore'.
+# At the install, a job founds the cluster, if its nodes are all empty. Turn this off to found it by 'verdict restore'.
 init:
   enabled: true
   groups: 64

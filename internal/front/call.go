@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/front/wording"
+	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/request"
 	"github.com/tallyhoe/verdict/internal/network/resp"
 	"github.com/tallyhoe/verdict/internal/sys/prefetch"
@@ -97,6 +98,12 @@ func (k *Call) Request() *request.Request { return &k.Reqs[0] }
 
 func (k *Call) kind() request.Kind { return k.Request().Kind }
 
+// isOrdinary reports whether k is a read or a write, and no question about a node or about another write.
+func (k *Call) isOrdinary() bool {
+	r := k.Request()
+	return r.Kind == request.Read || r.Kind == request.Write && len(r.Write) > 0 && r.Write.Kind() != command.Void
+}
+
 // isLike reports whether the two may run in one round.
 func (k *Call) isLike(other *Call) bool {
 	return k.kind() == other.kind() && k.unleased == other.unleased
@@ -171,9 +178,9 @@ const MaxPooled = 2 << 10
 func (p *Pipeline) NewCall(size int, f Form) *Call {
 	class := min(bits.Len(uint(size>>10)), len(p.env.pools.calls)-1)
 	k := p.env.pools.calls[class].get(p.env.Orderly)
-	if class == 0 {
+	if class == 0 && len(p.batch) >= upcomingFrom {
 		k = p.exchange(k)
-	} else if !p.Account.budget.Within(ForSpeed) {
+	} else if class > 0 && !p.Account.budget.Within(ForSpeed) {
 		k.Buf, k.one[0].Items = nil, nil
 	}
 	k.pipeline, k.class, k.form, k.Slot, k.Reqs = p, class, f, NoSlot, k.one[:]
@@ -184,6 +191,9 @@ func (p *Pipeline) NewCall(size int, f Form) *Call {
 // upcoming is the small calls that a connection will use next. One from the pool
 // has left the cache, so it is taken early and prefetched.
 type upcoming [2]*Call
+
+// A batch uses them from so many requests on. Those of a connection with fewer would have left the cache again by its next visit.
+const upcomingFrom = 4
 
 // upcomingCost is the most that they hold. It is charged to the server's budget,
 // not the connection's account, which must be empty when no reply is owed.
@@ -205,7 +215,7 @@ func (p *Pipeline) exchange(k *Call) *Call {
 
 // ExpectWrite prefetches all of the next call's buffer, where a read needs only its start.
 func (p *Pipeline) ExpectWrite() {
-	if next := p.upcoming[0]; next != nil {
+	if next := p.upcoming[0]; next != nil && len(p.batch) >= upcomingFrom {
 		prefetch.Room(next.Buf)
 	}
 }

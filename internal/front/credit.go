@@ -24,6 +24,13 @@ const retryShed = 20 * time.Millisecond
 // KeepCredit notes whether the client keeps its own credit.
 func (p *Pipeline) KeepCredit(keeps bool) { p.intake.clientKeeps, p.Account.reserved = keeps, keeps }
 
+// HearDemand takes what a client that keeps its own credit says of the calls that it holds back. It ignores nonsense.
+func (p *Pipeline) HearDemand(text string) {
+	if d, ok := flow.ParseDemand(text); ok && p.intake.clientKeeps {
+		p.intake.gate.hear(p.Now, d)
+	}
+}
+
 // decideBesideWaiting judges r for a tagged connection, whose groups that wait must hold up no other.
 // One that has a leader may only be behind, so it gets no more than the node's total.
 func (p *Pipeline) decideBesideWaiting(r *request.Request) decision {
@@ -84,13 +91,13 @@ func (p *Pipeline) pushGrant() {
 	if !in.clientKeeps || !p.tagged {
 		return
 	}
-	now := told{in.gate.grant(), in.gate.report()}
-	now.report = now.report.Behind(max(in.link.wait, in.gate.link.wait()))
+	now := told{in.gate.grant(), in.gate.report(p.Now)}
+	now.report = now.report.Behind(max(in.link.wait, in.gate.link.wait(p.Now)))
 	now.report.Queue = now.report.Queue.Round(queueStep)
 	if now != in.told {
 		in.told = now
 		each := now.grant.PerGroup(p.env.Groups, len(p.told.Nodes)).Allowance
-		push := appendPush(p.buffer(), "credit", int64(each), now.grant.Span.Milliseconds(), int64(now.report.Allowance), now.report.Queue.Milliseconds())
+		push := appendPush(p.buffer(), "credit", int64(each), now.grant.Span.Milliseconds(), int64(now.report.Allowance), now.report.Queue.Milliseconds(), int64(now.report.Share), flag(now.report.Overloaded))
 		p.Account.add(p.Out.extend(push))
 	}
 }
@@ -107,8 +114,9 @@ const queueStep = 10 * time.Millisecond
 // watchLink comes before a write.
 func (p *Pipeline) watchLink() {
 	if in := &p.intake; in.clientKeeps && in.link.due(p.Now) {
-		in.link.look(p.Now, p.Out.sent, int64(p.driver.Queued()))
-		in.gate.link.add(in.link.wait, in.gate.clients.Load())
+		state := p.driver.Link()
+		in.link.look(p.Now, p.Out.sent, int64(state.Unsent))
+		in.gate.link.add(p.Now, in.link.sample(state), in.gate.clients.Load())
 	}
 }
 
@@ -118,9 +126,12 @@ func (p *Pipeline) pushBusy() {
 		return
 	}
 	p.toldBusy = !p.toldBusy
-	var flag int64
-	if p.toldBusy {
-		flag = 1
+	p.Account.add(p.Out.extend(appendPush(p.buffer(), "busy", flag(p.toldBusy))))
+}
+
+func flag(set bool) int64 {
+	if set {
+		return 1
 	}
-	p.Account.add(p.Out.extend(appendPush(p.buffer(), "busy", flag)))
+	return 0
 }

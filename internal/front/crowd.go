@@ -2,6 +2,7 @@ package front
 
 import (
 	"math/bits"
+	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/flow"
 )
@@ -11,10 +12,13 @@ const (
 
 	gatherFrom = 16  // clients
 	gatherUpTo = 512 // calls of one
+
+	fullPacketBytes = 32 << 10
 )
 
 // pushClients tells a client that keeps its own credit how many connections the node has lately served, rounded
 // down to a power of two. Among many, such a client sends its calls to one node, so that they share packets.
+// The push also names the gap between packets.
 func (p *Pipeline) pushClients() {
 	if !p.intake.clientKeeps || !p.tagged {
 		return
@@ -23,10 +27,19 @@ func (p *Pipeline) pushClients() {
 	if n := p.intake.gate.clients.Load(); n >= fewClients {
 		clients = 1 << (bits.Len64(uint64(n)) - 1)
 	}
-	if clients != p.toldClients {
-		p.toldClients = clients
-		p.Account.add(p.Out.extend(appendPush(p.buffer(), "clients", clients)))
+	if gap := time.Duration(p.intake.gate.gap.Load()); clients != p.toldClients || gap != p.toldGap {
+		p.toldClients, p.toldGap = clients, gap
+		p.Account.add(p.Out.extend(appendPush(p.buffer(), "clients", clients, gap.Milliseconds())))
 	}
+}
+
+// RepliesDue returns when the output is to be written. It waits for the node's gap, but only
+// for the sake of further replies, and only if it is a few ordinary ones. See [flow.Gap].
+func (p *Pipeline) RepliesDue() time.Duration {
+	if o := &p.Out; p.calls == 0 || o.urgent || o.replies >= flow.FullPacket || o.Unsent() >= fullPacketBytes {
+		return 0
+	}
+	return p.Out.takenAt + p.toldGap
 }
 
 // GathersReplies reports whether the replies to come should wait for the node's next intake, so that they share a packet.

@@ -17,6 +17,8 @@ type Driver interface {
 	Poll(done func() bool)
 	// Wake asks for a call of Advance. Any goroutine may call it, and it does not block.
 	Wake()
+	// HangUp closes the connection soon, whatever it is owed. It is called as Wake is.
+	HangUp()
 
 	// Lease returns the lease for the command that is being executed.
 	Lease() lease.Lease
@@ -28,8 +30,8 @@ type Driver interface {
 	AwaitSign() (there bool)
 	// InputIsOver reports whether the client is known to send no more.
 	InputIsOver() bool
-	// Queued returns how many bytes of the output that has been sent have yet to leave this machine.
-	Queued() int
+	// Link returns what has become of the output that has been sent.
+	Link() LinkState
 
 	// Work comes before a reply of the given size is encoded. It reports whether that takes a core.
 	Work(size int) (hasCore bool)
@@ -45,7 +47,7 @@ const maxBatch = 256
 // SetUp comes first. No other connection of the server has had the id.
 func (p *Pipeline) SetUp(env *Shared, d Driver, id int64, host string) {
 	p.env, p.driver, p.ID, p.Version = env, d, id, resp.V2
-	p.slots, p.guess, p.Account.budget, p.intake.gate = newSlotOrder(), MinGuess, &env.Budget, &env.Gate
+	p.guess, p.Account.budget, p.intake.gate = MinGuess, &env.Budget, &env.Gate
 	p.scriptWindow.Scripts, p.repeats = true, NewRepeats(&env.Stints, host, d.Unseen)
 }
 
@@ -83,6 +85,11 @@ func (p *Pipeline) Advance(now time.Duration, inputOver bool) (recheck bool) {
 	}
 	if p.step(now) {
 		p.driver.Wake()
+	}
+	if inputOver {
+		p.EndSubscriptions()
+	} else if p.subscriber != nil {
+		p.sendMessages()
 	}
 	if p.calls == 0 && (inputOver || p.mostCalls*tableCost > IdleInput && !p.Account.budget.Within(ForKeeping)) {
 		p.dropTables()

@@ -22,7 +22,7 @@ const (
 	errSealed        syntax.Failure = "SEALED this cluster is being salvaged and takes no more writes, so the command was not executed; use its successor"
 	errExpired       syntax.Failure = "EXPIRED this request ID is older than the group remembers, or the group has just been restored or recovered, so its outcome cannot be told; read the keys to see"
 	errReused        syntax.Failure = "IDREUSED this request ID belongs to a different command; make a new ID for each request"
-	errAhead         syntax.Failure = "IDAHEAD this request ID is dated more than a minute ahead of the group's time; check the client's clock"
+	errAhead         syntax.Failure = "IDAHEAD this request ID is dated further ahead of the group's time than id-lead allows, by default a minute; check the client's clock"
 )
 
 // The code tells a proxy or a library, which may have a new secret by now, that it can send the command again.
@@ -37,6 +37,9 @@ const errResent syntax.Failure = copyRefused + "it repeats a slow pipeline whose
 func OfCopy(err syntax.Failure) syntax.Failure {
 	if why, ok := strings.CutPrefix(string(err), "NOTREADY "); ok {
 		return copyRefused + syntax.Failure(why)
+	}
+	if syntax.NeedsFinalize(err) { // another node may already know that the upgrade is finalized
+		return copyRefused + err[len("ERR "):]
 	}
 	return err
 }

@@ -18,17 +18,24 @@ type Gate struct {
 	outstanding, senders   atomic.Int64 // cost, and the connections that have any
 	allowance, span, total atomic.Int64
 	clients                atomic.Int64 // the connections that were lately served
+	gap                    atomic.Int64 // see [flow.Gap]
 	queue, windowAllowance atomic.Int64 // see [flow.Report]
+	share                  atomic.Int64 // likewise
+	overloadEnds           atomic.Int64
 	link                   sharedLink
 	paused, shed           atomic.Int64 // see [Flow]
 	writeTime              atomic.Int64
 
 	mu       sync.Mutex
 	governor *flow.Governor
+	judge    flow.Judge
+	gapper   flow.Gap
 
 	// The connections that were served in this period and in the last. Their next requests may be in their sockets.
 	period               int64
 	served, servedBefore int
+
+	complaints complaints
 
 	recentIDs [1 << 16]atomic.Uint32 // fingerprints; a later ID overwrites an earlier one
 }
@@ -50,9 +57,18 @@ func (g *Gate) grant() flow.Grant {
 	return flow.Grant{Allowance: int(g.allowance.Load()), Span: time.Duration(g.span.Load())}
 }
 
-func (g *Gate) report() flow.Report {
-	r := flow.Report{Allowance: int(g.windowAllowance.Load()), Queue: time.Duration(g.queue.Load())}
+func (g *Gate) report(now time.Duration) flow.Report {
+	r := flow.Report{Allowance: int(g.windowAllowance.Load()), Queue: time.Duration(g.queue.Load()), Share: int(g.share.Load())}
+	r.Overloaded = int64(now) < g.overloadEnds.Load()
 	return r.Holding(int(g.outstanding.Load()), int(g.total.Load()))
+}
+
+// hear takes a client's demand.
+func (g *Gate) hear(now time.Duration, d flow.Demand) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.judge.Hear(now, g.governor.Timeout(), d)
+	g.overloadEnds.Store(int64(g.judge.Until))
 }
 
 // observe takes in what one connection has been served. counted is that connection's note of its latest period.
@@ -72,6 +88,7 @@ func (g *Gate) observe(now time.Duration, served flow.Sample, counted *int64, st
 	}
 	g.governor.SetWriteTime(time.Duration(g.writeTime.Load()))
 	g.governor.Observe(now, served, int(g.outstanding.Load()), max(int(g.senders.Load()), g.served, g.servedBefore))
+	g.gap.Store(int64(g.gapper.Update(now, g.governor.Stay(), int(g.clients.Load()))))
 	g.publish()
 }
 
@@ -81,6 +98,7 @@ func (g *Gate) publish() {
 	g.span.Store(int64(grant.Span))
 	report := g.governor.Report()
 	g.queue.Store(int64(report.Queue))
+	g.share.Store(int64(report.Share))
 	g.windowAllowance.Store(int64(report.Allowance))
 	g.total.Store(int64(g.governor.Total()))
 }

@@ -37,6 +37,7 @@ type intake struct {
 	first               int // the part of it that is of calls which go first
 	served              flow.Sample
 	period              int64         // see gate.observe
+	complained          int64         // the latest period in which it was counted; see [complaints]
 	unread              time.Duration // for how long the latest input waited for a loop, which is a part of the node's queue
 
 	behindSince     time.Duration // the date of the first request since the input last ran out between two commands, or zero

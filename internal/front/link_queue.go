@@ -1,18 +1,24 @@
 package front
 
-import (
-	"sync/atomic"
-	"time"
-)
+import "time"
+
+// A LinkState is what TCP knows of the way to one client. It is zero where the system does not tell.
+type LinkState struct {
+	Unsent    int           // bytes that have yet to leave this machine
+	Delay     time.Duration // of a round trip, beyond the least
+	Passed    bool          // the client lacks a packet, and has a later one. Delay alone never does that
+	Reordered uint32        // how often such a packet has turned out to be only late
+}
 
 // A linkQueue finds out for how long a connection's replies wait in its socket, unsent. That tells a full link
 // from a long one, which the client cannot. It marks the end of the output, and sees when that has left.
 type linkQueue struct {
 	wait time.Duration
 
-	looked   time.Duration
-	mark     int64 // in the output; zero if all had left
-	markedAt time.Duration
+	looked    time.Duration
+	mark      int64 // in the output; zero if all had left
+	markedAt  time.Duration
+	reordered uint32 // at the last look
 }
 
 // lookInterval spares most writes a system call.
@@ -35,22 +41,9 @@ func (l *linkQueue) look(now time.Duration, written, unsent int64) {
 	}
 }
 
-// A sharedLink is the mean wait of all connections. A full link drops the packets of a few, and the
-// rest would see no queue, and take their room. It is safe for concurrent use, and may then lose a sample.
-type sharedLink struct{ mean atomic.Int64 }
-
-// longestSharedWait keeps a client that has stopped reading from holding back the others.
-const longestSharedWait = 200 * time.Millisecond
-
-func (l *sharedLink) wait() time.Duration { return time.Duration(l.mean.Load()) }
-
-// add takes the wait of one of so many connections. A few are no evidence about each other.
-func (l *sharedLink) add(wait time.Duration, connections int64) {
-	const fewest, remembered = 16, 256
-	if connections < fewest {
-		l.mean.Store(0)
-		return
-	}
-	mean := l.mean.Load()
-	l.mean.Store(mean + (int64(min(wait, longestSharedWait))-mean)/min(2*connections, remembered))
+// sample returns what the connection has to tell a [sharedLink], just after a look.
+func (l *linkQueue) sample(state LinkState) linkSample {
+	s := linkSample{unsent: l.wait, delay: state.Delay, passed: state.Passed, reordered: state.Reordered != l.reordered}
+	l.reordered = state.Reordered
+	return s
 }

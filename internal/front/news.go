@@ -16,6 +16,7 @@ func (p *Pipeline) ClusterMap() *cluster.Map {
 	if p.told != nil {
 		if news := appendNews(nil, p.told, m); len(news) > 0 {
 			p.Account.add(p.Out.extend(append(p.buffer(), news...)))
+			p.Out.urgent = true
 		}
 		p.told = m
 	}
@@ -30,6 +31,17 @@ func (p *Pipeline) BeginTags(knownMap uint64) {
 	told.Version = cmp.Or(knownMap, told.Version) // so is a change since the client's own map
 	p.tagged, p.told = true, &told
 	p.ClusterMap()
+}
+
+// PushLeaders follows BeginTags. It names the leaders of the groups that node has replicas of, so that with the later pushes the client need never ask.
+func (p *Pipeline) PushLeaders(node cluster.NodeID) {
+	var numbers []int64
+	for id, g := range p.told.Groups {
+		if _, ok := g.Members.On(node); ok {
+			numbers = append(numbers, int64(id), int64(g.Term), int64(g.Leader))
+		}
+	}
+	p.Account.add(p.Out.extend(appendPush(p.buffer(), "leaders", numbers...)))
 }
 
 // IsTagged reports whether replies have tags, and keep no order.

@@ -21,7 +21,7 @@ const (
 // questions, and the parts of a sequence. So a slot's calls go in rounds of one of
 // those four sorts, and each round waits for the last.
 type slotOrder struct {
-	queues  map[int]slotQueue
+	queues  slotQueues
 	backlog int // the weight of the calls in them
 }
 
@@ -54,14 +54,42 @@ func (l round) calls(yield func(*Call) bool) {
 	}
 }
 
-func newSlotOrder() slotOrder { return slotOrder{queues: map[int]slotQueue{}} }
+// slotQueues has the queues that are not empty. Most connections have only one, and then touch no map.
+type slotQueues struct {
+	first     slotQueue
+	firstSlot int
+	others    map[int]slotQueue
+}
+
+func (q *slotQueues) get(slot int) slotQueue {
+	if q.isFirst(slot) {
+		return q.first
+	}
+	return q.others[slot]
+}
+
+func (q *slotQueues) isFirst(slot int) bool { return q.first.head != nil && q.firstSlot == slot }
+
+// put replaces a slot's queue, or removes it if l is empty.
+func (q *slotQueues) put(slot int, l slotQueue) {
+	switch {
+	case q.isFirst(slot), q.first.head == nil && len(q.others) == 0:
+		q.first, q.firstSlot = l, slot
+	case l.head == nil:
+		delete(q.others, slot)
+	case q.others == nil:
+		q.others = map[int]slotQueue{slot: l}
+	default:
+		q.others[slot] = l
+	}
+}
 
 func (o *slotOrder) hasRoom() bool { return o.backlog < MaxBacklog }
 
 // enter puts k at the end of its queue, and reports whether it may run now.
 func (o *slotOrder) enter(k *Call) bool {
-	l, exists := o.queues[k.Slot]
-	if exists {
+	l := o.queues.get(k.Slot)
+	if l.head != nil {
 		l.open = l.open && l.tail.isLike(k)
 		l.tail.nextInSlot, l.tail = k, k
 	} else {
@@ -76,14 +104,14 @@ func (o *slotOrder) enter(k *Call) bool {
 		}
 		o.backlog += k.weight
 	}
-	o.queues[k.Slot] = l
+	o.queues.put(k.Slot, l)
 	return l.open
 }
 
 // leave notes that k is answered, truncated or held again. It marks the calls that
 // this makes ready, and returns those that it sets free.
 func (o *slotOrder) leave(k *Call) (next round) {
-	l := o.queues[k.Slot]
+	l := o.queues.get(k.Slot)
 	l.running--
 	l.open = l.open && k.state != truncated
 	if k.state == held {
@@ -96,7 +124,7 @@ func (o *slotOrder) leave(k *Call) (next round) {
 		o.backlog -= l.head.weight
 	}
 	if l.head == nil {
-		delete(o.queues, k.Slot)
+		o.queues.put(k.Slot, slotQueue{})
 		return next
 	}
 	if l.running == 0 && l.head.state != truncated {
@@ -105,19 +133,19 @@ func (o *slotOrder) leave(k *Call) (next round) {
 			next = l.releaseAlike()
 		}
 	}
-	o.queues[k.Slot] = l
+	o.queues.put(k.Slot, l)
 	return next
 }
 
-func (o *slotOrder) isStill(slot int) bool { return o.queues[slot].running == 0 }
+func (o *slotOrder) isStill(slot int) bool { return o.queues.get(slot).running == 0 }
 
 // repeat returns the truncated head of a queue that is still. The reads
 // behind it run again too, lest they show an older state than it does.
 func (o *slotOrder) repeat(k *Call) round {
-	l := o.queues[k.Slot]
+	l := o.queues.get(k.Slot)
 	k.state = held
 	next := l.releaseAlike()
-	o.queues[k.Slot] = l
+	o.queues.put(k.Slot, l)
 	return next
 }
 

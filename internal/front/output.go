@@ -1,6 +1,9 @@
 package front
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 // An Output holds the replies that wait for the writer. It has a buffer only
 // while there are any.
@@ -9,6 +12,11 @@ type Output struct {
 	large          bool    // it took a core to fill buf, so it does to send it
 	sending        *[]byte // the buffer that the writer has taken
 	appended, sent int64   // bytes, since the connection began
+
+	// For [Pipeline.RepliesDue]:
+	replies int
+	urgent  bool // it has news, or an answer to a question such as PING or FATE
+	takenAt time.Duration
 }
 
 const maxPooledOutput = 4 << 20
@@ -65,6 +73,7 @@ func (p *Pipeline) TakeOutput() (replies []byte, large bool) {
 	o := &p.Out
 	o.sending, large = o.buf, o.large
 	o.buf, o.large = nil, false
+	o.replies, o.urgent, o.takenAt = 0, false, p.Now
 	return *o.sending, large
 }
 

@@ -47,6 +47,7 @@ type Pipeline struct {
 	told        *cluster.Map // as of the last push
 	toldBusy    bool         // likewise
 	toldClients int64
+	toldGap     time.Duration
 
 	calls       int // each read in a bundle counts
 	mostCalls   int // since its tables were new
@@ -88,6 +89,9 @@ type Pipeline struct {
 	overfull  bool // the command that is being executed found the account full
 	exemption exemption
 	shortage  shortage
+
+	subscriber *subscriber // or nil
+	subscribed int         // bytes that its subscriptions are charged
 
 	withdrawn    bool
 	wantsRecheck bool // since a call waits for room
@@ -211,7 +215,7 @@ func (p *Pipeline) advanceQueue() {
 func (p *Pipeline) dropTables() {
 	p.finished.swap(nil)
 	p.taken, p.uncollected = nil, nil
-	p.batch, p.loads, p.slots, p.mostCalls = nil, nil, newSlotOrder(), 0
+	p.batch, p.loads, p.slots, p.mostCalls = nil, nil, slotOrder{}, 0
 	p.open, p.deferrals.bySlot = openReads{}, nil
 }
 
@@ -344,6 +348,8 @@ func (p *Pipeline) emit(k *Call) {
 	}
 	p.Account.add(p.Out.extend(k.form(dst, k)) - k.cost)
 	prefetch.Room(p.buffer())
+	p.Out.replies += k.Request().Commands()
+	p.Out.urgent = p.Out.urgent || !k.isOrdinary()
 	p.calls -= k.Request().Commands()
 	if k.paced > 0 {
 		p.leaveWindow(k)

@@ -21,9 +21,10 @@ type Cluster interface {
 // A Shared is what the pipelines of one server have in common. It is safe for concurrent use, once it is set up.
 type Shared struct {
 	Options
-	Budget Budget
-	Gate   Gate
-	Stints Stints
+	Budget   Budget
+	Gate     Gate
+	Stints   Stints
+	Channels Channels
 
 	Stopping   atomic.Bool
 	Dismissing atomic.Bool // half the time for stopping is gone, so no more calls are run
@@ -55,6 +56,7 @@ func (e *Shared) SetUp(o Options, memory int64) {
 	e.Options, e.Stints.Memory = o, &e.Budget.All
 	e.Gate.SetUp(flow.Trust)
 	e.lines.env, e.lines.lookouts = e, map[cluster.GroupID]*lookout{}
+	e.Channels.setUp(e)
 	b := &e.Budget
 	b.Total = min(max(cmp.Or(memory, serverBudget), leastBudget), serverBudget)
 	b.PerConn, b.StallAfter, b.MaxWait = min(ConnBudget, b.Total/2), stallAfter, maxRoomWait

@@ -102,6 +102,9 @@ func (p *Pipeline) startWaiter(k *Call) {
 		r.Query.SetLimit(k.Reserve)
 		keys = r.Query.Keys
 	}
+	if w.Probe != nil {
+		keys = w.Probe.Keys
+	}
 	if r.Plain() && p.leftDuringWait() {
 		r.Lease.Sent = lease.Past
 	}
@@ -223,8 +226,13 @@ func (p *Pipeline) waitsOn(k *Call) bool {
 	return false
 }
 
+// isEnding reports whether the connection is, so that nothing is to wait for long.
+func (p *Pipeline) isEnding() bool {
+	return p.Broken || p.Revoked.Load() || p.env.Stopping.Load() || p.driver.InputIsOver()
+}
+
 func (p *Pipeline) isOver(w *waiter) bool {
-	ending := p.Broken || p.Revoked.Load() || p.env.Stopping.Load() || p.driver.InputIsOver()
+	ending := p.isEnding()
 	return w.interrupted || ending || w.until != 0 && p.Now >= w.until
 }
 

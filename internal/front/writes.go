@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/front/wording"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/lease"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
@@ -18,7 +19,20 @@ type Attempt struct {
 	FailFast bool
 	Term     uint64
 	Since    uint64
+	Named    NamedGroup // whose Term it is
 }
+
+// A NamedGroup is the group that a client means, if it has said so. A term or an absent ID means nothing in any other.
+type NamedGroup struct {
+	id    cluster.GroupID
+	given bool
+}
+
+// NameGroup returns the NamedGroup for g.
+func NameGroup(g cluster.GroupID) NamedGroup { return NamedGroup{g, true} }
+
+// Excludes reports whether another group than g was named.
+func (n NamedGroup) Excludes(g cluster.GroupID) bool { return n.given && n.id != g }
 
 // StartWrite starts a call whose buffer holds a Write for its slot.
 func (p *Pipeline) StartWrite(k *Call, a Attempt) {

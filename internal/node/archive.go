@@ -3,6 +3,8 @@ package node
 import (
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/tallyhoe/verdict/internal/core/archive"
 	"github.com/tallyhoe/verdict/internal/core/replica"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
@@ -28,15 +30,19 @@ func (n *Node) EndCut() Tails {
 	return tails
 }
 
-// Runs copies the applied entries that follow those in after, until it has about so many bytes.
+// Runs copies the applied entries that follow those in after, until it has about so many bytes. No shard waits for the copying.
 func (n *Node) Runs(after Tails, bytes int) (runs []archive.Run) {
+	found := map[cluster.GroupID][]*raftpb.Entry{}
 	n.eachDataReplica(func(g cluster.GroupID, r *replica.Replica) {
 		if bytes <= 0 {
 			return
 		}
-		if run := r.RunAfter(after[g], bytes); len(run.Data) > 0 {
-			runs, bytes = append(runs, run), bytes-len(run.Data)
+		for _, e := range r.AppliedAfter(after[g], bytes) {
+			found[g], bytes = append(found[g], e), bytes-archive.EntryHead-len(e.Data)
 		}
 	})
+	for g, entries := range found {
+		runs = append(runs, archive.NewRun(g, after[g], entries))
+	}
 	return runs
 }

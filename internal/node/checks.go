@@ -7,7 +7,6 @@ import (
 	"github.com/tallyhoe/verdict/internal/core/message"
 	"github.com/tallyhoe/verdict/internal/core/readindex"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
-	"github.com/tallyhoe/verdict/internal/network/transport"
 )
 
 // checks is the part of confirming reads that takes no shard's turn.
@@ -28,7 +27,7 @@ func newChecks(self cluster.NodeID, answered func()) checks {
 var encoders = sync.Pool{New: func() any { return new(message.Encoder) }}
 
 // take deals with the checks and answers that need no shard, and returns the other messages. It replies in one frame.
-func (c checks) take(peers *transport.Transport, from cluster.NodeID, messages []message.Message) []message.Message {
+func (c checks) take(from cluster.NodeID, messages []message.Message, send func(to cluster.NodeID, frame []byte)) []message.Message {
 	replies := encoders.Get().(*message.Encoder)
 	defer encoders.Put(replies)
 	rest := messages[:0]
@@ -45,7 +44,7 @@ func (c checks) take(peers *transport.Transport, from cluster.NodeID, messages [
 	}
 	clear(messages[len(rest):])
 	if len(replies.Frame()) > 0 {
-		peers.Send(from, transport.Control, replies.Frame())
+		send(from, replies.Frame())
 		replies.Reset()
 	}
 	return rest

@@ -28,7 +28,7 @@ func (n *Node) Pause(d time.Duration) Tails {
 	n.eachDataReplica(func(g cluster.GroupID, r *replica.Replica) {
 		tails[g] = r.LeaderTail()
 		r.Pause(d)
-		r.KeepCut(tails[g])
+		r.Cut().Keep(tails[g])
 	})
 	return tails
 }
@@ -40,7 +40,7 @@ func (n *Node) Resume(keep Tails) Tails {
 	n.eachDataReplica(func(g cluster.GroupID, r *replica.Replica) {
 		tails[g] = r.LeaderTail()
 		r.Pause(0)
-		r.KeepCut(keep[g])
+		r.Cut().Keep(keep[g])
 	})
 	return tails
 }
@@ -49,7 +49,7 @@ func (n *Node) Resume(keep Tails) Tails {
 func (n *Node) DropCuts(end cluster.GroupID) {
 	n.eachDataReplica(func(g cluster.GroupID, r *replica.Replica) {
 		if g < end {
-			r.KeepCut(message.EntryID{})
+			r.Cut().Keep(message.EntryID{})
 		}
 	})
 }
@@ -58,10 +58,10 @@ func (n *Node) DropCuts(end cluster.GroupID) {
 func (n *Node) LimitCuts(bytes int64) {
 	for _, leaders := range []bool{true, false} {
 		n.eachDataReplica(func(_ cluster.GroupID, r *replica.Replica) {
-			switch size := r.CutBytes(); {
+			switch size := r.Cut().Bytes(); {
 			case leaders != (r.LeaderTail().Index != 0):
 			case size > bytes:
-				r.KeepCut(message.EntryID{})
+				r.Cut().Keep(message.EntryID{})
 			default:
 				bytes -= size
 			}
@@ -77,7 +77,7 @@ func (n *Node) ExportCut(ctx context.Context, g cluster.GroupID, at message.Entr
 		n.between(g, func(h *host.Host) {
 			h.EachDataReplica(func(id cluster.GroupID, r *replica.Replica) {
 				if id == g {
-					x.source, later = r.TakeCut(at)
+					x.source, later = r.Cut().Take(at)
 				}
 			})
 		})

@@ -18,6 +18,8 @@ type destination struct {
 // key is quicker to look up than d, which has padding.
 func (d destination) key() uint64 { return uint64(d.node)<<8 | uint64(d.lane) }
 
+func (d destination) isControl() bool { return d.lane == message.Control }
+
 // frames holds the messages that a shard has sent in one turn, encoded.
 type frames struct {
 	filled []*frame

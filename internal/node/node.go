@@ -56,17 +56,19 @@ type Config struct {
 	Incarnation     uint64 // of the data folder
 	ElectionTimeout time.Duration
 	Grace           time.Duration // how long a cold start waits for every voter
+	VouchAfter      time.Duration // see [world.Settings]
 	Retention       time.Duration // how long outcomes are remembered
-	MemoryLimit     int64         // see [room.Limits]; 0 for no limit
 	FeedSize        int64         // bytes of changes that all replicas together keep
+	SlowScripts     bool          // pace long scripts as the simulator does
 	Memory          kv.Memory
 	Logger          *slog.Logger
 	Watch           *arrival.Watch // of the process's pauses and cuts
 
 	MinElectionTimeout time.Duration // lengthens the timeout of the map's settings
 
-	Plan      room.Plan    // of the process's memory; 0 for none
-	Allocated func() int64 // the bytes that Memory has lent; needed with a Plan
+	// Limits returns the limit of [room.Limits] and the plan of the process's memory, each 0 for none. They may change.
+	Limits    func() (data int64, plan room.Plan)
+	Allocated func() int64 // the bytes that Memory has lent; needed with a plan
 
 	Frozen  []cluster.GroupID // see [Node.Freeze]
 	Stopped []cluster.GroupID // see [host.Host.SetAside]
@@ -85,17 +87,18 @@ type Node struct {
 	mapCache mapCache
 	peerSet  peerSet
 
-	shards     []*shard
-	inbox      *inbox
-	outbox     outbox
-	checks     checks
-	clock      clock
-	sender     sender
-	neighbours *neighbours // the sender drives these five
-	condition  condition
-	gauge      gauge
-	pacer      pacer
-	syncTimer  syncTimer
+	shards      []*shard
+	inbox       *inbox
+	outbox      outbox
+	sharedLanes sharedLanes
+	checks      checks
+	clock       clock
+	sender      sender
+	neighbours  *neighbours // the sender drives these five
+	condition   condition
+	gauge       gauge
+	pacer       pacer
+	syncTimer   syncTimer
 
 	// What one shard finds out holds for all.
 	wasReplaced, staleDisk atomic.Bool
@@ -103,15 +106,25 @@ type Node struct {
 	replaced chan struct{}
 	timeout  atomic.Int64 // see electionTimeout
 	retiring atomic.Bool
+	turning  atomic.Int32 // shards that are in a turn
 	fetches  atomic.Int32 // see [world.World.Fetches]
 	large    atomic.Int32 // see [world.World.LargeWrites]
 	restEnds atomic.Int64
+	scripts  atomic.Int32 // see [world.ScriptLimits]
 	heavy    *quota.Pool
 	feeds    feed.Budget
 	open     sync.WaitGroup // shards
 	running  sync.WaitGroup // tasks beside them
 
 	questions atomic.Int64 // asked through Do
+}
+
+func (n *Node) scriptLimits() world.ScriptLimits {
+	limits := world.ScriptLimits{RestEnds: &n.restEnds, LongScripts: &n.scripts}
+	if !n.cfg.SlowScripts {
+		limits.Processors, limits.Stopwatch = runtime.GOMAXPROCS(0), arrival.Elapsed
+	}
+	return limits
 }
 
 // Start runs the replicas that st holds, and any others that m gives this node.
@@ -122,6 +135,10 @@ func Start(cfg Config, m *cluster.Map, st *store.Store, saved []store.Replica, t
 	cfg.Memory = cmp.Or(cfg.Memory, kv.Heap)
 	cfg.Watch = cmp.Or(cfg.Watch, arrival.NewWatch())
 	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
+	if cfg.Limits == nil {
+		cfg.Limits = func() (int64, room.Plan) { return 0, 0 }
+	}
+	_, plan := cfg.Limits()
 
 	n := &Node{cfg: cfg, store: st, peers: tr, loops: reactor.Shared(), replaced: make(chan struct{})}
 	n.heavy = quota.NewPool(new(sync.Mutex))
@@ -134,7 +151,7 @@ func Start(cfg Config, m *cluster.Map, st *store.Store, saved []store.Replica, t
 	}
 	settings := world.Settings{
 		Self: cfg.Self, Incarnation: cfg.Incarnation, ElectionTimeout: cfg.ElectionTimeout, Grace: cfg.Grace, Retention: cfg.Retention,
-		MinElectionTimeout: cfg.MinElectionTimeout, LogTail: logTail, ChunkSize: kv.ChunkSize,
+		MinElectionTimeout: cfg.MinElectionTimeout, VouchAfter: cfg.VouchAfter, LogTail: logTail, ChunkSize: kv.ChunkSize,
 	}
 	settings.Adopt(m.Settings)
 	n.timeout.Store(int64(settings.ElectionTimeout))
@@ -144,6 +161,7 @@ func Start(cfg Config, m *cluster.Map, st *store.Store, saved []store.Replica, t
 	n.inbox = newInbox(len(groups), func(i int) { n.shards[i].task.Wake() })
 	n.checks = newChecks(cfg.Self, n.wakeForCheck)
 	n.outbox = outbox{peers: tr, lanes: map[destination]*outLane{}}
+	n.sharedLanes.undelivered = tr.Undelivered
 	n.sender = sender{node: n, settings: settings, task: n.loops.NewTask(reactor.Send, n.sender.run)}
 	n.neighbours = newNeighbours(n)
 	n.gauge.limits.Store(new(worldLimits))
@@ -160,7 +178,7 @@ func Start(cfg Config, m *cluster.Map, st *store.Store, saved []store.Replica, t
 		n.shardFor(g).host.Freeze(g)
 	}
 	for _, s := range n.shards {
-		s.keep = int(cmp.Or(cfg.Plan.Frames(), math.MaxInt32)) / len(n.shards)
+		s.keep = int(cmp.Or(plan.Frames(), math.MaxInt32)) / len(n.shards)
 		s.host.SetMap(m)
 		s.host.FinishCarts(s.submitStep)
 		s.measure()
@@ -171,7 +189,7 @@ func Start(cfg Config, m *cluster.Map, st *store.Store, saved []store.Replica, t
 	st.Notify(n.wakeForDisk)
 	n.sender.run() // so that the first turns know of the node's room and its disk
 	n.wakeShards()
-	tr.Join(m.Cluster, cfg.Self, cfg.Incarnation, receiver{n.inbox, n.checks, tr, n.sender.task, n.clock.started})
+	tr.Join(m.Cluster, cfg.Self, cfg.Incarnation, receiver{n.inbox, n.checks, &n.outbox, &n.sharedLanes, tr, n.sender.task, n.clock.started})
 	return n
 }
 

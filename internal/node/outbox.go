@@ -38,28 +38,33 @@ type outLane struct {
 // post takes fs's messages, and empties it. Once a lane has enough, the caller sends that itself.
 func (o *outbox) post(fs *frames, keep int) {
 	for _, f := range fs.filled {
-		if lane, taken := o.gather(f); !taken {
-			o.send(lane, f.Frame())
-		}
+		o.add(f.destination, f.Frame())
 	}
 	fs.reset(keep)
 }
 
-func (o *outbox) gather(f *frame) (lane *outLane, taken bool) {
+// add is post for one frame.
+func (o *outbox) add(to destination, frame []byte) {
+	if lane, taken := o.gather(to, frame); !taken {
+		o.send(lane, frame)
+	}
+}
+
+func (o *outbox) gather(to destination, frame []byte) (lane *outLane, taken bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	lane = o.lanes[f.destination]
+	lane = o.lanes[to]
 	if lane == nil {
-		lane = &outLane{destination: f.destination}
-		o.lanes[f.destination] = lane
+		lane = &outLane{destination: to}
+		o.lanes[to] = lane
 	}
 	if !lane.used {
 		lane.used, o.used = true, append(o.used, lane)
 	}
-	if len(lane.gathered)+len(f.Frame()) >= worthSending {
+	if len(lane.gathered)+len(frame) >= worthSending {
 		return lane, false
 	}
-	lane.gathered = append(lane.gathered, f.Frame()...)
+	lane.gathered = append(lane.gathered, frame...)
 	return lane, true
 }
 

@@ -11,7 +11,7 @@ import (
 func TestOnlyWritesToManyGroupsAreMadeToWait(t *testing.T) {
 	var p pacer
 	var now time.Duration
-	commands, shards := 0, 10
+	commands, writes, shards := 0, 0, 10
 	write := func(groups cluster.GroupID, every time.Duration) reactor.Pace {
 		for range 100 {
 			var wrote groupBits
@@ -21,7 +21,7 @@ func TestOnlyWritesToManyGroupsAreMadeToWait(t *testing.T) {
 			now += every
 			p.note(wrote)
 			for shard := range shards {
-				p.skew.note(shard, commands/shards)
+				p.noteCommands(shard, commands/shards, writes/shards)
 			}
 			p.update(now)
 		}
@@ -30,11 +30,19 @@ func TestOnlyWritesToManyGroupsAreMadeToWait(t *testing.T) {
 	if pace := write(1, 100*time.Microsecond); pace != (reactor.Pace{}) {
 		t.Errorf("one hot group has the pace %+v", pace)
 	}
-	if pace := write(40, time.Millisecond); pace != paces[1].Pace {
+	if pace := write(40, time.Millisecond); pace != busyPace {
 		t.Errorf("many groups have the pace %+v", pace)
 	}
+	commands = 80
+	if pace := write(4, time.Millisecond); pace.Intake != 0 {
+		t.Errorf("many reads and few writes have the pace %+v", pace)
+	}
+	writes = 10
+	if pace := write(4, time.Millisecond); pace != busyPace {
+		t.Errorf("a few groups with many writes have the pace %+v", pace)
+	}
 	commands = 400
-	if pace := write(40, time.Millisecond); pace != paces[0].Pace {
+	if pace := write(40, time.Millisecond); pace != peakPace {
 		t.Errorf("a busy node has the pace %+v", pace)
 	}
 	shards = 1

@@ -15,6 +15,8 @@ import (
 type receiver struct {
 	inbox   *inbox
 	checks  checks
+	outbox  *outbox
+	shared  *sharedLanes
 	peers   *transport.Transport
 	sender  *reactor.Task // it drives the monitor
 	started time.Time     // the node's clock
@@ -32,7 +34,7 @@ func (r receiver) Deliver(from cluster.NodeID, lane transport.Lane, frame []byte
 	if lane == transport.Control {
 		answerPings(r.peers, messages, time.Since(r.started))
 	}
-	rest := r.checks.take(r.peers, from, messages)
+	rest := r.checks.take(from, messages, r.answer)
 	if lane == transport.Data && len(rest) < len(messages) && !slices.ContainsFunc(rest, forShard) {
 		r.inbox.noteData(from)
 	}
@@ -41,6 +43,15 @@ func (r receiver) Deliver(from cluster.NodeID, lane transport.Lane, frame []byte
 	*list = emptied(messages)
 	messageLists.Put(list)
 	return nil
+}
+
+// answer sends the answers to a peer's checks: at once, unless they can share the round's frame.
+func (r receiver) answer(to cluster.NodeID, frame []byte) {
+	if slices.Contains(r.shared.nodes(), to) {
+		r.outbox.add(destination{to, message.Data}, frame)
+	} else {
+		r.peers.Send(to, transport.Control, frame)
+	}
 }
 
 func forShard(m message.Message) bool { return !m.ForMonitor() }

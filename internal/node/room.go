@@ -58,15 +58,16 @@ func (g *gauge) check(n *Node, now time.Duration) {
 		use.Add(own.use)
 		logs += own.log
 	}
-	limits := room.Limits{Memory: cfg.MemoryLimit, Process: cfg.Plan}
+	data, plan := cfg.Limits()
+	limits := room.Limits{Memory: data, Process: plan}
 	limits.Disk, use.DiskShort = n.store.Room()
 	var allocated int64
-	if cfg.Plan > 0 {
+	if plan > 0 {
 		allocated = cfg.Allocated()
 	}
 	short, headroom := limits.Shortage(use), limits.Headroom(use, allocated)
-	overfull := allocated > cfg.Plan.Ceiling()
-	g.fitLogs(logs, cfg.Plan.Log())
+	overfull := allocated > plan.Ceiling()
+	g.fitLogs(logs, plan.Log())
 	g.limits.Store(&worldLimits{short, overfull, headroom, int(g.logMost)})
 	g.report.Store(new(limits.Report(use)))
 	g.log(cfg.Logger, now, short.Refusing())

@@ -2,13 +2,18 @@ package node
 
 import (
 	"cmp"
+	"slices"
 	"sync"
+	"time"
 
 	"github.com/tallyhoe/verdict/internal/core/message"
 	"github.com/tallyhoe/verdict/internal/core/world"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/sys/reactor"
 )
+
+// turnsWait is the longest that frames wait for the turns that are under way.
+const turnsWait = 500 * time.Microsecond
 
 // A sender is the task that follows the shards' turns, and does what they share. It starts one
 // batch for the disk and sends one frame in each lane, with what the shards have finished by then.
@@ -21,6 +26,8 @@ type sender struct {
 	news     news
 	checks   frames
 	stopped  bool
+
+	waitingSince time.Duration // for turns to end, or 0
 }
 
 func (s *sender) run() {
@@ -30,17 +37,23 @@ func (s *sender) run() {
 		return
 	}
 	n := s.node
-	n.inbox.takeNews(&s.news)
 	t, now := n.clock.read(&s.settings)
 	untilSync := n.syncTimer.wait(now.Elapsed, n.pacer.pace)
 	if untilSync == 0 {
 		n.store.Kick()
 	}
+	if s.awaitsTurns(now.Elapsed) {
+		s.task.WakeAt(t.Add(min(turnsWait, cmp.Or(untilSync, turnsWait))))
+		return
+	}
 
+	n.inbox.takeNews(&s.news)
 	n.checks.own.Send(s.sendCheck)
 	n.outbox.post(&s.checks, worthSending)
 	n.neighbours.beginTurn(now.Elapsed, &s.settings, &s.news)
-	wait := n.neighbours.endTurn(n.outbox.waiting())
+	used := n.outbox.waiting()
+	n.sharedLanes.review(now.Elapsed, n.pacer.busy(), used)
+	wait := n.neighbours.endTurn(used)
 	n.outbox.flush()
 	s.task.WakeAt(t.Add(min(wait, cmp.Or(untilSync, wait))))
 
@@ -49,6 +62,18 @@ func (s *sender) run() {
 	if n.pacer.update(now.Elapsed) {
 		n.loops.SetPace(n.pacer.pace)
 	}
+}
+
+// awaitsTurns reports whether to send nothing yet, because shards that are in a turn will add to the frames.
+// Only a busy node waits, and not with a message for a control lane.
+func (s *sender) awaitsTurns(now time.Duration) bool {
+	n := s.node
+	s.waitingSince = cmp.Or(s.waitingSince, now)
+	waits := n.pacer.busy() && n.turning.Load() > 0 && now-s.waitingSince < turnsWait && !slices.ContainsFunc(n.outbox.waiting(), destination.isControl)
+	if !waits {
+		s.waitingSince = 0
+	}
+	return waits
 }
 
 func (s *sender) sendCheck(to cluster.NodeID, body message.Body) {

@@ -29,6 +29,9 @@ const (
 
 	// failoverTime is how long an election and its backlog should take at most.
 	failoverTime = 100 * time.Millisecond
+
+	// saturatedFailoverTime is the same in a surge. See journal/311-verdicts-in-a-surge.md.
+	saturatedFailoverTime = 400 * time.Millisecond
 )
 
 // A shard is a host, and the task that takes it through its turns. It waits for no other shard.
@@ -48,6 +51,7 @@ type shard struct {
 	alarm    time.Duration // the elapsed time for which the task's alarm is set
 	closed   bool
 
+	hurryUntil time.Duration // no forward waits until then, since a leader has changed
 	measuredAt time.Duration
 	rejoining  []cluster.GroupID
 
@@ -89,26 +93,30 @@ func newShard(n *Node, index int, settings world.Settings, groups []cluster.Grou
 	s.task.KeepThreadWhileBusy()
 	s.world = &world.World{
 		Settings: settings, Now: world.Now{Boot: uptime.Boot()}, Canvass: n.cfg.Canvass,
-		Health: new(health.Monitor), Disk: &s.disk, Memory: n.cfg.Memory, Log: n.cfg.Logger, Fetches: &n.fetches, LargeWrites: &n.large, RestEnds: &n.restEnds, Feeds: &n.feeds, Heavy: n.heavy,
-		Go: func(work func()) world.Task { return n.startTask(s.task, work) }, Buffer: heap.Buffer,
+		Health: new(health.Monitor), Disk: &s.disk, Memory: n.cfg.Memory, Log: n.cfg.Logger, Fetches: &n.fetches, LargeWrites: &n.large, Feeds: &n.feeds, Heavy: n.heavy,
+		ScriptLimits: n.scriptLimits(),
+		Go:           func(work func()) world.Task { return n.startTask(s.task, work) }, Buffer: heap.Buffer,
 		NodeChecks: n.checks.own, Lanes: s.backlog, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}
 	s.health.monitor = s.world.Health
 	s.look()
 	s.host = host.New(s.world, s, groups)
+	s.gatherer.leads = s.host.Leads
 	return s
 }
 
 // Transmit implements [host.Outside].
 func (s *shard) Transmit(to cluster.NodeID, m message.Message) {
-	s.frames.to(destination{to, m.Lane()}).Add(&m)
+	s.frames.to(destination{to, s.node.sharedLanes.lane(to, &m)}).Add(&m)
 }
 
 // Changed implements [host.Outside].
 func (s *shard) Changed(g cluster.GroupID, view cluster.Group) {
 	if view.Leader == 0 {
 		s.node.loops.ExpectBurst(failoverTime)
+		s.node.loops.ShortenRounds(saturatedFailoverTime)
 	}
+	s.hurryUntil = s.world.Now.Elapsed + failoverTime
 	s.node.mapCache.update(g, view)
 }
 
@@ -129,6 +137,7 @@ func (s *shard) turn() {
 		return
 	}
 	n := s.node
+	n.turning.Add(1)
 	s.closed = n.inbox.take(s.index, &s.mail)
 	began, durable := s.look(), n.store.Durable() // nothing that was taken may have come after the turn's time
 
@@ -148,6 +157,7 @@ func (s *shard) turn() {
 
 	n.outbox.post(&s.frames, s.keep)
 	s.report()
+	n.turning.Add(-1)
 	n.sender.task.Wake()
 	if s.closed {
 		s.host.Close()
@@ -178,6 +188,7 @@ func (s *shard) look() time.Time {
 }
 
 func (s *shard) deliver() {
+	s.gather()
 	for lane, messages := range s.mail.messages {
 		for i := range messages {
 			s.host.Receive(&messages[i])
@@ -188,28 +199,34 @@ func (s *shard) deliver() {
 		s.host.Down(node)
 	}
 	s.mail.downs = nil
-	s.gather()
-	commands := 0
+	commands, writes := 0, 0
 	for i, req := range s.mail.requests {
 		last := len(s.mail.requests) - 1
 		request.Expect(s.mail.requests[min(i+4, last)], s.mail.requests[min(i+8, last)])
 		commands += req.Commands()
+		if req.Kind == request.Write {
+			writes++
+		}
 		s.host.Submit(req)
 	}
-	s.node.pacer.skew.note(s.index, commands)
+	s.node.pacer.noteCommands(s.index, commands, writes)
 	s.mail.requests = emptied(s.mail.requests)
 }
 
-// gather leaves in the mail the requests that are due.
+// gather leaves in the mail the requests and forwards that are due.
 func (s *shard) gather() {
 	period := s.node.pacer.writePeriod()
 	if s.closed {
 		period = 0
 	}
-	if period > 0 || len(s.gatherer.held) > 0 {
-		s.gatherer.shift = s.shift(period)
-		s.mail.requests = s.gatherer.pass(s.mail.requests, s.node.loops.RoundBegan(), period)
+	if period == 0 && !s.gatherer.holds() {
+		return
 	}
+	s.gatherer.shift = s.shift(period)
+	s.gatherer.begin(s.node.loops.RoundBegan(), period)
+	s.mail.requests = s.gatherer.pass(s.mail.requests)
+	data := &s.mail.messages[message.Data]
+	*data = s.gatherer.passMessages(*data, s.world.Now.Elapsed < s.hurryUntil)
 }
 
 // shift spreads the shards' writes over the intakes of a long period, or reads would wait behind all of them at once.
@@ -254,8 +271,8 @@ func (s *shard) planNextTurn(more bool, durable disk.Ticket) {
 	if waits {
 		wait = min(wait, recheck)
 	}
-	if len(s.gatherer.held) > 0 {
-		wait = min(wait, max(time.Until(s.gatherer.ends), 0))
+	if s.gatherer.holds() {
+		wait = min(wait, max(time.Until(s.gatherer.next()), 0))
 	}
 	if alarm := now.Elapsed + wait; alarm != s.alarm {
 		s.alarm = alarm

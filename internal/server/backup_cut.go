@@ -149,7 +149,7 @@ func (b *backupSource) watchCuts(d time.Duration) {
 		return
 	}
 	w.timer = time.AfterFunc(cutWatchEvery, func() {
-		b.node.LimitCuts(b.cfg.ProcessMemory / 8)
+		b.node.LimitCuts(int64(b.allowance().plan) / 8)
 		w.mu.Lock()
 		defer w.mu.Unlock()
 		if time.Now().Before(w.until) {

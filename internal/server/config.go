@@ -29,6 +29,8 @@ type Config struct {
 	Settings cluster.Choices
 
 	MinElectionTimeout time.Duration // 0 for none
+	VouchAfter         time.Duration // 0 for never
+	SlowScripts        bool          // for tests
 	FeedSize           int64         // 0 for the default
 	MemoryLimit        int64         // 0 for the default, or NoMemoryLimit
 	ProcessMemory      int64         // 0 for all that the process can get
@@ -36,9 +38,10 @@ type Config struct {
 	TLSCA, TLSCert, TLSKey, Users string // files
 	Insecure                      bool
 
-	Version string
-	Logger  *slog.Logger
-	Lookup  names.Lookup // for the names of peers; nil for the system's
+	Version  string
+	Logger   *slog.Logger
+	Capacity func() int64 // the memory that the process can get now; nil for the system's
+	Lookup   names.Lookup // for the names of peers; nil for the system's
 }
 
 var validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
@@ -53,6 +56,8 @@ func (c Config) check() error {
 		return fmt.Errorf("--zone %q: %s", c.Zone, nameRule)
 	case c.Cluster != "" && !validName.MatchString(c.Cluster):
 		return fmt.Errorf("--cluster %q: give the name that 'verdict status' prints", c.Cluster)
+	case c.VouchAfter < 0:
+		return fmt.Errorf("--vouch-after %v: give a time such as 30s, or 0 for never", c.VouchAfter)
 	case c.Data == "":
 		return errors.New("--data must name a folder")
 	}

@@ -54,6 +54,9 @@ type FoundingPlan struct {
 	// is a time in Unix milliseconds by which the old cluster had stopped.
 	Restored int64 `json:"restored,omitempty"`
 
+	// Narrowing is the least of the restored groups; see [kv.State.Narrowing]. It only serves to tell the operator when IDs are taken.
+	Narrowing int64 `json:"narrowing,omitempty"`
+
 	// Regrouped is set if the backup had another number of groups. A group's number then
 	// says nothing of which old group a position came from, so every group starts above them all.
 	Regrouped *Highest `json:"regrouped,omitempty"`
@@ -70,7 +73,7 @@ func (c *FoundingPlan) IDsExpiredUntil() time.Time {
 	if c.Restored == 0 {
 		return time.Time{}
 	}
-	fence := kv.Fence(c.Restored)
+	fence := kv.Fence(c.Restored) - c.Narrowing
 	if old := c.Regrouped; old != nil {
 		fence = max(fence, kv.Fence(old.Time), old.Floor)
 	}

@@ -18,6 +18,7 @@ type identity struct {
 	self     cluster.NodeID
 	admitted chan struct{} // closed once self and the server's [member] are set
 	stopping atomic.Bool
+	allowed  atomic.Pointer[allowance]
 }
 
 func (me *identity) isMember() bool {

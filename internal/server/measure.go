@@ -33,9 +33,10 @@ func (t *syncTimes) read() tally.Histogram {
 
 // Measure implements [admin.Node].
 func (s *server) Measure() admin.Measures {
+	_, notReady := s.Ready()
 	m := admin.Measures{
-		Ready: s.Ready() == nil, Syncs: s.syncs.read(),
-		ElectionTimeout: s.electionTimeout().Seconds(), MemoryLimit: s.cfg.MemoryLimit,
+		Ready: notReady == nil, Syncs: s.syncs.read(),
+		ElectionTimeout: s.electionTimeout().Seconds(), MemoryLimit: s.allowance().data,
 	}
 	m.Flow, m.Release = s.api.Flow(), s.release()
 	if s.opened.Load() {
@@ -53,7 +54,7 @@ func (s *server) Measure() admin.Measures {
 
 // figures is [api.Config.Figures].
 func (s *server) figures() api.Figures {
-	f := api.Figures{MemoryLimit: s.cfg.MemoryLimit}
+	f := api.Figures{MemoryLimit: s.allowance().data}
 	if !s.isMember() {
 		return f
 	}

@@ -38,7 +38,16 @@ func (r *rig) add() {
 func operate[Reply any](r *rig, i int, verb string, arg any) (reply Reply, err error) {
 	text, err := Encode(arg)
 	r.must(err)
-	if text, err = client.Admin(r.ctx, r.cfgs[i].Addr, client.Options{}, verb, text); err == nil {
+	text, err = client.Admin(r.ctx, r.cfgs[i].Addr, client.Options{}, verb, text)
+	// A request that a stall has held up for a second seems to come from a slow clock, and changes nothing. It is dated anew, once.
+	if req, dated := arg.(RecoverRequest); dated && strings.Contains(string(text), "the machine that runs this command is") {
+		r.t.Logf("recover is sent again, after %s", text)
+		req.Clock = time.Now().UnixMilli()
+		text, err = Encode(req)
+		r.must(err)
+		text, err = client.Admin(r.ctx, r.cfgs[i].Addr, client.Options{}, verb, text)
+	}
+	if err == nil {
 		err = Decode(text, &reply)
 	}
 	return reply, err

@@ -72,7 +72,15 @@ func lostGroup(t *testing.T) *rig {
 	r := placementApart(t)
 	r.stops[1]()
 	r.stops[2]()
+	r.awaitLoss()
 	return r
+}
+
+// awaitLoss waits until n0, the last voter of group 0, does not lead it. Until then the group passes for healthy.
+func (r *rig) awaitLoss() {
+	r.until(func() bool {
+		return !slices.ContainsFunc(ask[report](r, 0, "report", nil).Replicas, func(own placement.Replica) bool { return own.Group == 0 && own.Leading })
+	})
 }
 
 func (r *rig) tell(i int, verb string, arg any) error {
@@ -84,6 +92,7 @@ func (r *rig) tell(i int, verb string, arg any) error {
 
 // recoverWithLoss asks n3, and names all silent nodes as gone.
 func (r *rig) recoverWithLoss() Recovery {
+	r.t.Helper()
 	recoveries, err := operate[[]Recovery](r, 3, "recover", acceptingLoss(r.silentAt(3)...))
 	r.must(err)
 	return recoveries[0]
@@ -97,6 +106,7 @@ func (r *rig) mustRecover() {
 
 // beginRecovery leaves a recovery of group 0 unfinished, since n0 cannot write the file of its replica for a while.
 func (r *rig) beginRecovery() cluster.Generation {
+	r.awaitLoss()
 	var drafts []string
 	for i := range 100 {
 		drafts = append(drafts, filepath.Join(r.cfgs[0].Data, "snapshots", fmt.Sprint(i, ".tmp")))

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"errors"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/server/recovery"
 	"github.com/tallyhoe/verdict/internal/server/traffic"
 	"github.com/tallyhoe/verdict/internal/storage/store"
+	"github.com/tallyhoe/verdict/internal/sys/cputime"
 )
 
 const writeCost = 4 // in reads, for a leader's load
@@ -44,7 +46,11 @@ type reporter struct {
 	frozen   *frozenGroups
 	traffic  func() traffic.Summary
 	started  time.Time
+	hazards  hazards
 
+	bottleneck func() bool // see [placement.Report]
+
+	steal   cputime.Steal
 	rates   workRates
 	callers recentCallers
 	polled  atomic.Bool // by a controller, since [newsSeeker.stayCurrent] last looked
@@ -75,7 +81,9 @@ func (rp *reporter) report(_ context.Context, req reportRequest) (report, error)
 	r.Salvaged, r.Frozen = rp.frozen.salvageBegun(), rp.frozen.list()
 	r.Unnamed = !rp.cached().AnswersTo(rp.cfg.Cluster)
 	r.Room, r.Release = rp.node.Room(), rp.release()
-	r.Unmarked = !rp.store.KeepsMark()
+	r.Unmarked, r.Bottleneck = !rp.store.KeepsMark(), rp.bottleneck()
+	r.Stolen = math.Round(100*rp.steal.Share()) / 100
+	r.Volatile, r.Blind = rp.hazards.volatile, rp.hazards.blind
 	r.SetAside, r.Stopped = rp.store.SetAside(), rp.node.Stopped()
 	for _, own := range rp.node.Replicas() {
 		r.Replicas = append(r.Replicas, rp.summarise(own))

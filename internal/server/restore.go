@@ -67,18 +67,23 @@ func (f *founder) planRestore(ctx context.Context, req InitRequest) (*FoundingPl
 }
 
 // finishRestore founds the cluster, if every node still has what it was sent.
-func (f *founder) finishRestore(ctx context.Context, c FoundingPlan) (*cluster.Map, error) {
+func (f *founder) finishRestore(ctx context.Context, c FoundingPlan) (*FoundingPlan, error) {
 	if c.Map == nil || c.Restored == 0 || !isFounding(c.Map) {
 		return nil, errors.New("that is not a charter from restore-plan")
 	}
-	nodes, errs := each(c.Map.Nodes, func(n cluster.Node) (description, error) {
-		_, err := call[none](ctx, f.calls, workTimeout, n.Peer, "loaded", c.Map)
-		return description{Node: n, Folder: c.Folders[n.Name]}, err
+	answers, errs := each(c.Map.Nodes, func(n cluster.Node) (loaded, error) {
+		return call[loaded](ctx, f.calls, workTimeout, n.Peer, "loaded", c.Map)
 	})
 	if err := cmp.Or(errs...); err != nil {
 		return nil, fmt.Errorf("nothing was restored: %w", err)
 	}
-	return f.handOut(ctx, &c, nodes)
+	var nodes []description
+	c.Narrowing = outcome.MaxLead.Milliseconds()
+	for i, n := range c.Map.Nodes {
+		nodes, c.Narrowing = append(nodes, description{Node: n, Folder: c.Folders[n.Name]}), min(c.Narrowing, answers[i].Narrowing)
+	}
+	_, err := f.handOut(ctx, &c, nodes)
+	return &c, err
 }
 
 // checkRestored fails if some group can never serve, because a majority of its nodes have restarted before they wrote it.
@@ -222,32 +227,44 @@ func (s *server) checkRoom() error {
 		return fmt.Errorf("its share of the backup does not fit on %s, whose %s is %s; use more nodes, or larger ones", s.cfg.Name, what, humanize.IBytes(uint64(limit)))
 	}
 	const leastOutcomes = 1 << 20 // that any limit allows for
+	limit, plan := s.memoryLimits()
 	switch disk, _ := s.store.Room(); {
-	case s.memory.InUse() > s.cfg.plan().Ceiling():
-		return tooMuch("memory", s.cfg.ProcessMemory)
-	case s.cfg.MemoryLimit > 0 && use.Keys+use.Kept-leastOutcomes > s.cfg.MemoryLimit/2*3: // brief outcomes may pass it by far
-		return tooMuch("--memory-limit", s.cfg.MemoryLimit)
+	case s.memory.InUse() > plan.Ceiling():
+		return tooMuch("memory", int64(plan))
+	case limit > 0 && use.Keys+use.Kept-leastOutcomes > limit/2*3: // brief outcomes may pass it by far
+		return tooMuch("--memory-limit", limit)
 	case disk > 0 && use.Total()-leastOutcomes > disk/2*3:
 		return tooMuch("disk's limit for data", disk)
 	}
 	return nil
 }
 
+// loaded is the reply to the verb of that name.
+type loaded struct {
+	Narrowing int64 `json:"narrowing,omitempty"` // the least of the node's groups
+}
+
 // checkLoaded is the last step before the nodes write. From then on, init founds no empty cluster on this one.
-func (s *server) checkLoaded(_ context.Context, m cluster.Map) (none, error) {
+func (s *server) checkLoaded(_ context.Context, m cluster.Map) (loaded, error) {
 	s.keeper.mu.Lock()
 	defer s.keeper.mu.Unlock()
 	self, _ := m.Named(s.cfg.Name)
 	for g, group := range m.Groups {
 		if _, member := group.Members.On(self.ID); member && s.restoreBuffer.whole(&m, cluster.GroupID(g)) == nil {
-			return none{}, fmt.Errorf("%s lacks group %d: it has restarted, or another restore has begun", s.cfg.Name, g)
+			return loaded{}, fmt.Errorf("%s lacks group %d: it has restarted, or another restore has begun", s.cfg.Name, g)
+		}
+	}
+	reply := loaded{outcome.MaxLead.Milliseconds()}
+	for g := range s.restoreBuffer.groups {
+		if a := s.restoreBuffer.whole(&m, g); a != nil {
+			reply.Narrowing = min(reply.Narrowing, a.state.Narrowing())
 		}
 	}
 	if r := *s.record.Load(); r.Map == nil && !r.Restoring && s.restoreBuffer.groups != nil {
 		r.Restoring = true
-		return none{}, s.keeper.setRecord(r)
+		return reply, s.keeper.setRecord(r)
 	}
-	return none{}, nil
+	return reply, nil
 }
 
 // bootstrapRestored bootstraps the data groups that the node was sent. Every replica of a

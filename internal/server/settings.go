@@ -61,7 +61,7 @@ func foundingSettings(nodes []description, req InitRequest) (cluster.Settings, e
 	}
 	settings := cluster.DefaultSettings().With(req.BackedUp).With(flags).With(req.Settings)
 	settings.Version = 1
-	return settings, settings.Check()
+	return settings, settings.CheckAfter(cluster.Settings{}.With(req.BackedUp), cluster.NewestLevel)
 }
 
 // adoptSettings gives settings to a cluster that was founded before maps had any.
@@ -98,6 +98,7 @@ func longestOf(flags []cluster.Choices) cluster.Choices {
 		}
 		never = never || used.ReplaceAfter == 0
 	}
+	delete(longest, "id-lead") // it has been a minute, whatever a flag says
 	if never {
 		longest["replace-after"] = 0
 	}
@@ -148,14 +149,14 @@ func (e *mapEditor) configure(ctx context.Context, req ConfigRequest) (cluster.S
 	}
 	var stored cluster.Settings
 	_, err := e.placement.edit(ctx, func(m *cluster.Map) (*cluster.Map, error) {
-		m = withSettings(m, req.Set)
-		stored = m.Settings
-		return m, stored.Check()
+		next := withSettings(m, req.Set)
+		stored = next.Settings
+		return next, stored.CheckAfter(m.Settings, m.CurrentLevel())
 	})
 	if err != nil {
 		return cluster.Settings{}, err
 	}
-	_, inGroups := req.Set["retention"]
+	inGroups := req.Set["retention"] != 0 || req.Set["id-lead"] != 0 // which one entry offers together
 	if err := e.surveys.awaitSettings(ctx, stored.Version, inGroups); err != nil {
 		return cluster.Settings{}, err
 	}

@@ -62,6 +62,8 @@ type NodeStatus struct {
 
 	Unnamed  bool `json:"lacks_cluster_flag,omitempty"` // its --cluster is missing or wrong, so it would not join again on an empty folder
 	Unmarked bool `json:"lacks_sync_mark,omitempty"`    // so a restart of its process counts as one of its machine
+	Volatile bool `json:"data_in_memory,omitempty"`
+	Blind    bool `json:"sees_no_cuts,omitempty"` // its kernel hides the times of TCP connections
 }
 
 // A GroupStatus describes a group, naming nodes by name.
@@ -127,7 +129,7 @@ func statusOf(m *cluster.Map, found findings) Status {
 		node := NodeStatus{
 			Node: n, Up: up, Trouble: report.Trouble, Replicas: replicas[n.ID], Leaders: leaders[n.ID], Room: report.Room,
 			Suspected: v.Suspected(n.ID), Avoided: v.Avoided(n.ID), Unreachable: v.Unreachable(n.ID), Unnamed: report.Unnamed,
-			Unmarked: report.Unmarked, Stopped: report.Stopped,
+			Unmarked: report.Unmarked, Volatile: report.Volatile, Blind: report.Blind, Stopped: report.Stopped,
 			WeakFor: v.WeakFor(n.ID),
 		}
 		if up {

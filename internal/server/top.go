@@ -17,6 +17,7 @@ type Top struct {
 	Groups  []BusyGroup      `json:"groups"`
 	Nodes   []BusyNode       `json:"nodes"`
 	Clients []traffic.Client `json:"clients"`
+	Crowds  []traffic.Crowd  `json:"crowds,omitempty"`
 	Silent  []string         `json:"silent,omitempty"` // nodes that did not answer, or run a release that takes no samples
 }
 
@@ -59,7 +60,7 @@ func topOf(m *cluster.Map, v placement.View, summaries map[cluster.NodeID]*traff
 	}
 	slices.SortStableFunc(top.Nodes, func(a, b BusyNode) int { return cmp.Compare(b.Sum(), a.Sum()) })
 	all := traffic.Merge(answers...)
-	top.Total, top.Tags, top.Clients = all.Total, all.Tags, all.Clients
+	top.Total, top.Tags, top.Clients, top.Crowds = all.Total, all.Tags, all.Clients, all.Crowds()
 	for _, g := range all.Groups[:min(len(all.Groups), traffic.Listed)] {
 		if placement.CheckGroup(m, g.ID) == nil {
 			seen := v.Group(g.ID)

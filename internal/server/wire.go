@@ -45,7 +45,7 @@ func (s *server) wireMember() {
 	keeper.setMap, calls.neighbours.load = s.node.SetMap, s.node.Neighbours
 
 	s.recovery = recovery.NewParticipant(s.self, s.node, s.store, keeper, calls, s.log)
-	s.reporter = reporter{identity: me, node: s.node, store: s.store, recovery: s.recovery, frozen: &s.frozen, traffic: s.api.Traffic, started: s.started}
+	s.reporter = reporter{identity: me, node: s.node, store: s.store, recovery: s.recovery, frozen: &s.frozen, traffic: s.api.Traffic, started: s.started, hazards: s.findHazards(), bottleneck: s.api.Bottleneck}
 	s.maps = mapExchange{identity: me, calls: calls, recent: &keeper.recent, adopt: keeper.adopt}
 	s.surveys = surveyor{identity: me, calls: calls, maps: &s.maps, unanswering: &s.reporter.unanswering}
 	s.placement = placementGroup{identity: me, maps: &s.maps, node: s.node}

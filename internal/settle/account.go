@@ -32,6 +32,9 @@ func (s *share) moveTo(now Time, a *account) {
 }
 
 func (g *Group[T]) account(node cluster.NodeID) *account {
+	if a := g.share.at; a != nil && a.node == node { // the others have left the cache
+		return a
+	}
 	for _, a := range g.accounts {
 		if a.node == node {
 			return a

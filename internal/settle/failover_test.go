@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
 
@@ -97,4 +98,19 @@ func TestAProxyEndsAWriteThatWaitsUnsentAfterAnElection(t *testing.T) {
 	if s.waitBehindOthers(3 * electionTimeout / 2); !slices.Contains(s.lines, "b is not-applied overloaded") {
 		t.Errorf("%q", s.withoutLocates())
 	}
+}
+
+func TestAWriteThatNeverReachedTheOldLeaderWaitsForNoSecondTurn(t *testing.T) {
+	s := newStory(t)
+	s.narrow()
+	for node := range cluster.NodeID(2) {
+		s.account(2 + node).outbox.count(2 * narrowCredit) // other groups fill the survivors' windows
+	}
+	s.submit('a', settled)
+	s.expect("n1 REQ a FAILFAST TERM 3")
+	s.Unsent(s.now, s.ticket("n1 REQ a"))
+	s.submit('b', settled)
+	s.expect()
+	s.Leader(s.now, 2, 4, 2)
+	s.expect("n2 REQ a FAILFAST TERM 4")
 }

@@ -3,6 +3,7 @@ package settle
 import (
 	"cmp"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
@@ -22,8 +23,11 @@ const (
 type fleet struct {
 	now       Time
 	rand      *rand.Rand
+	lots      *rand.Rand    // for who tells a node of its demand
 	timeout   time.Duration // the election timeout
 	governors []*flow.Governor
+	judges    []flow.Judge     // by node
+	released  bool             // the nodes are of 1b9dac7c, which judges no overload
 	leaders   []cluster.NodeID // by group
 	term      uint64
 	confirms  int  // one write in three times so many ends a hold; 0 for none
@@ -41,14 +45,17 @@ type fleet struct {
 	lag   time.Duration // of every answer, on its way to the client
 	way   time.Duration // likewise
 	dead  cluster.NodeID
+	hot   cluster.NodeID // if it is set, only the groups that it leads use the bottleneck
+	peers time.Duration  // a further delay, as on a full link between nodes, which no node can tell from a queue
 
 	// The clients, or the nodes, run only in the second half of each such period.
 	clientsRest, nodesRest time.Duration
 	owed                   int // requests that have fallen due meanwhile
 
 	queue, served, replies []visit
-	budget                 int   // the cost that the bottleneck may still serve
-	holds                  []int // cost, by node
+	beside                 []visit // served without the bottleneck
+	budget                 int     // the cost that the bottleneck may still serve
+	holds                  []int   // cost, by node
 	elected                Time
 	held                   map[*Request[bool]]bool // the writes that were open then
 }
@@ -99,6 +106,7 @@ type caller struct {
 
 func newFleet(nodes, groups int) *fleet {
 	f := &fleet{now: time.Hour, rand: rand.New(rand.NewPCG(1, 2)), timeout: electionTimeout, term: 3, holds: make([]int, nodes+1)}
+	f.judges, f.lots = make([]flow.Judge, nodes+1), rand.New(rand.NewPCG(3, 4))
 	for range nodes + 1 {
 		f.governors = append(f.governors, flow.NewGovernor(flow.Trust))
 	}
@@ -139,6 +147,7 @@ func (f *fleet) report(node cluster.NodeID) flow.Report {
 	if f.sheds {
 		r = r.Holding(f.holds[node], f.governors[node].Total())
 	}
+	r.Overloaded = !f.released && f.now < f.judges[node].Until
 	r.Queue = r.Queue.Round(10 * ms)
 	return r
 }
@@ -215,7 +224,12 @@ func (f *fleet) take(v visit) {
 		f.replies, f.shed = append(f.replies, v), f.shed+1
 		return
 	}
-	f.queue = append(f.queue, v)
+	if f.hot == 0 || f.leaders[v.caller.group] == f.hot {
+		f.queue = append(f.queue, v)
+	} else {
+		v.left = f.now + f.delay
+		f.beside = append(f.beside, v)
+	}
 	f.holds[node] += v.cost
 	own[node] += v.cost
 }
@@ -273,12 +287,11 @@ func (f *fleet) serve() {
 			v.caller.gateway.batches[v.ticket.Node], v.packet = f.batch, true
 			f.budget -= f.packetCost
 		}
-		f.budget, v.left = f.budget-v.cost, f.now+f.delay
+		f.budget, v.left = f.budget-v.cost, f.now+f.delay+f.peers
 		f.served = append(f.served, v)
 	}
 	samples := make([]flow.Sample, len(f.governors))
-	for ; len(f.served) > 0 && f.served[0].left <= f.now; f.served = f.served[1:] {
-		v := f.served[0]
+	for _, v := range slices.Concat(f.leaving(&f.served), f.leaving(&f.beside)) {
 		samples[v.ticket.Node].Add(v.cost, f.now-v.sent, v.write)
 		v.caller.gateway.holds[v.ticket.Node] -= v.cost
 		if v.packet {
@@ -296,6 +309,16 @@ func (f *fleet) serve() {
 			f.governors[node].Observe(f.now, s, f.holds[node], len(f.gateways))
 		}
 	}
+}
+
+// leaving takes from list the visits whose answers leave their nodes now.
+func (f *fleet) leaving(list *[]visit) (due []visit) {
+	n := 0
+	for n < len(*list) && (*list)[n].left <= f.now {
+		n++
+	}
+	due, *list = (*list)[:n], (*list)[n:]
+	return due
 }
 
 func (f *fleet) reply() {
@@ -323,6 +346,9 @@ func (f *fleet) reply() {
 		}
 		for node := range cluster.NodeID(len(gw.outboxes)) {
 			o := gw.outboxes[1+node]
+			if d, ok := o.Demand(); ok && f.lots.IntN(len(f.gateways)) < flow.Tellers {
+				f.judges[1+node].Hear(f.now, f.timeout, d)
+			}
 			for t, ok := o.Next(f.now); ok; t, ok = o.Next(f.now) {
 				gw.groups[t.Group].Turn(f.now, t)
 			}

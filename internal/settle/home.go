@@ -1,6 +1,9 @@
 package settle
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 // This file sends a group's new requests to its home, or its reads to a replica in the client's zone. See homes.go.
 // Only a request's first sending goes that way, and only while the group has a leader. Questions, resends and
@@ -47,14 +50,22 @@ func (r *route) nearby() *peer {
 
 // entrance returns where the group's new writes go.
 //
-// All groups share the home's window. One that is hot or stalled would fill it, and hold up
-// the others. So it goes to its leader once it has a third of all that is out or waits there.
+// All groups share the home's window, and one that has stalled would fill it and hold up the others. So such a group goes to its leader
+// once it has a third of all that is out or waits there. One that is only hot or slow stays, since all clients' packets would swamp its leader.
 func (g *Group[T]) entrance() *peer {
-	home := g.route.home()
-	if home == nil || g.pending.len >= crowdsHome && 3*(g.outstanding+g.held.queued) > g.account(home.node).outbox.load() {
-		return g.route.best()
+	if home := g.route.home(); home != nil && !g.bypassesHome {
+		return home
 	}
-	return home
+	return g.route.best()
+}
+
+func (g *Group[T]) burdensHome(now Time) bool {
+	home := g.route.home()
+	if home == nil || g.pending.len < crowdsHome {
+		return false
+	}
+	stalled := now-max(g.pending.first.Started, g.progress) >= g.timeout()/2
+	return stalled && 3*(g.outstanding+g.held.queued) > g.account(home.node).outbox.load()
 }
 
 // destination returns where r's next step is to be taken.
@@ -67,7 +78,13 @@ func (g *Group[T]) destination(now Time, r *Request[T]) *peer {
 	case r.Attempts > 0 || r.Settles() || r.Probe:
 		p = g.route.best()
 	default:
-		p = g.entrance()
+		g.bypassesHome = g.burdensHome(now)
+		p = g.route.home()
+		if p != nil && !g.bypassesHome { // the clients' homes are spread already
+			r.hosted = p.node != g.route.leader
+			return p
+		}
+		p = g.route.best()
 		if r.Kind == Read && !p.near {
 			if near := g.route.nearby(); near != nil {
 				p = near
@@ -103,6 +120,13 @@ func (g *Group[T]) doubtHosts(now Time) {
 			g.fail(now, p.node)
 		}
 	}
+}
+
+// Backlog returns for how long the oldest ordinary request has waited for the window.
+func (o *Outbox) Backlog(now Time) time.Duration {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.oldestWait(now)
 }
 
 // load returns the cost that is out or waits.

@@ -34,7 +34,7 @@ func TestAKilledHomesRequestsGoToTheLeaderAndNewOnesToTheNextHome(t *testing.T) 
 	s.submit('b', read)
 	s.expect("n3 REQ a FAILFAST TERM 3", "n3 GET b")
 	s.Failed(s.now, s.ticket("n3 REQ a"))
-	s.expect("n1 GET b", "n1 FATE TERM 3 a")
+	s.expect("n1 REQ a", "n1 GET b")
 	s.submit('c', read)
 	s.expect("n2 GET c")
 }
@@ -124,16 +124,33 @@ func TestWhatWaitsAtAHomeKeepsItsTurnUnlessThatHomeFails(t *testing.T) {
 	}
 }
 
-func TestAGroupTakesOnlyAPartOfItsHomesWindow(t *testing.T) {
+func TestAStalledGroupTakesOnlyAPartOfItsHomesWindow(t *testing.T) {
 	for others, atHome := range map[int]int{0: crowdsHome - 1, 100: 51} {
 		s := newHomeStory(t)
-		s.account(3).outbox.enter(s.now, others)
-		for range 200 {
+		s.account(3).outbox.enter(s.now, others, true)
+		s.submit('a', read)
+		s.now += electionTimeout / 2
+		for range 199 {
 			s.submit('a', read)
 		}
 		if got := s.count("n3 GET"); got != atHome {
 			t.Errorf("beside a cost of %d, %d reads went home, want %d", others, got, atHome)
 		}
+	}
+}
+
+func TestAGroupThatIsHotOrSlowStaysAtHome(t *testing.T) {
+	s := newHomeStory(t)
+	s.allow(100, 0)
+	for range 8 {
+		for range 100 {
+			s.submit('a', read)
+		}
+		s.now += electionTimeout / 4
+		s.noteProgress(s.now, 0)
+	}
+	if got := s.count("n1 GET"); got != 0 {
+		t.Errorf("%d reads went to the leader", got)
 	}
 }
 

@@ -35,8 +35,12 @@ const (
 	homeReview = 250 * time.Millisecond
 	loadMemory = time.Second // longer than a failover, whose backlog is no change of load
 
-	// At each review, a client draws a new order with the chance of its home's queue to this. So clients leave the busiest nodes.
-	queueToLeave = 2 * time.Second
+	// At each review, a client leaves its slowest home with the chance of that node's lag to lagToLeave. The lag is how
+	// much longer its replies take than the quickest node's, whether they wait for the window, a link or a processor. A node that has been left
+	// comes last in the order for shunFor, in whichever zone it is. So the homes of a group end up about equally quick.
+	// See journal/357-homes-for-hot-groups-and-weak-hosts.md.
+	lagToLeave = 500 * time.Millisecond
+	shunFor    = 20 * time.Second
 )
 
 // A Layout is what a HomeChooser knows of the cluster.
@@ -55,7 +59,7 @@ type Homes struct {
 type HomeChooser struct {
 	routing Routing
 	rand    *rand.Rand
-	lots    map[cluster.NodeID]uint64 // the lowest comes first
+	nodes   map[cluster.NodeID]*candidate
 	homes   Homes
 
 	unanswered       float64 // commands, on average
@@ -63,16 +67,39 @@ type HomeChooser struct {
 	polled, reviewed Time
 }
 
+// A candidate is what a HomeChooser knows of one node.
+type candidate struct {
+	lot  uint64 // the lowest comes first
+	left Time   // when the client last did so, unless that is longer ago than shunFor
+
+	replyTime time.Duration // the sum of those that polls have seen since the last review
+	replies   int
+	heard     Time
+}
+
+func (c *HomeChooser) candidate(node cluster.NodeID) *candidate {
+	if c.nodes[node] == nil {
+		c.nodes[node] = &candidate{lot: c.rand.Uint64()}
+	}
+	return c.nodes[node]
+}
+
 // NewHomeChooser returns one whose order depends on seed.
 func NewHomeChooser(routing Routing, seed uint64) *HomeChooser {
-	return &HomeChooser{routing: routing, rand: rand.New(rand.NewPCG(seed, 0)), lots: map[cluster.NodeID]uint64{}}
+	return &HomeChooser{routing: routing, rand: rand.New(rand.NewPCG(seed, 0)), nodes: map[cluster.NodeID]*candidate{}}
 }
 
 // Poll follows [Monitor.Poll]. If the homes have changed, they are to be given to every [Group.SetHomes].
 func (c *HomeChooser) Poll(now Time, layout Layout, links []Link, view View) (_ Homes, changed bool) {
 	unanswered := 0
 	for i := range links {
-		unanswered += links[i].Unanswered
+		l := &links[i]
+		unanswered += l.Unanswered
+		if c.inUse && l.Serves(now) {
+			if n := c.candidate(l.Node); n.heard != l.Heard {
+				n.heard, n.replyTime, n.replies = l.Heard, n.replyTime+l.Backlog+l.ReplyTime, n.replies+1
+			}
+		}
 	}
 	c.unanswered += (float64(unanswered) - c.unanswered) * min(float64(now-c.polled)/float64(loadMemory), 1)
 	c.polled = now
@@ -81,9 +108,7 @@ func (c *HomeChooser) Poll(now Time, layout Layout, links []Link, view View) (_ 
 	}
 	c.reviewed = now
 	c.inUse = c.routing == ToHomes || c.routing == ByLoad && c.crowded(now, links) && c.fillPackets(layout, len(links))
-	if c.leavesHome(now, links) {
-		clear(c.lots)
-	}
+	c.leaveSlowest(now, links)
 
 	// A node that has lately recovered may still be catching up.
 	fit := func(node cluster.NodeID) bool { return view[node].good() && view[node].rested(now) }
@@ -127,27 +152,48 @@ func (c *HomeChooser) fillPackets(layout Layout, nodes int) bool {
 	return leaders >= 2*homes && c.unanswered >= least && c.unanswered <= most
 }
 
-func (c *HomeChooser) leavesHome(now Time, links []Link) bool {
-	if !c.inUse || len(c.homes.Order) == 0 {
-		return false
+// leaveSlowest may leave one node, and begins the next review's counts.
+func (c *HomeChooser) leaveSlowest(now Time, links []Link) {
+	const fewestReplies = 2
+	var slowest *candidate
+	var quickest, longest time.Duration
+	for i := range links {
+		n := c.nodes[links[i].Node]
+		if n == nil {
+			continue
+		}
+		if now-n.left >= shunFor {
+			n.left = 0
+		}
+		if n.replies >= fewestReplies {
+			took := n.replyTime / time.Duration(n.replies)
+			if slowest == nil || took < quickest {
+				quickest = took
+			}
+			if slowest == nil || took > longest {
+				slowest, longest = n, took
+			}
+		}
+		n.replyTime, n.replies = 0, 0
 	}
-	i := slices.IndexFunc(links, func(l Link) bool { return l.Node == c.homes.Order[0] })
-	return i >= 0 && links[i].Serves(now) && time.Duration(c.rand.Int64N(int64(queueToLeave))) < links[i].Queue
+	if lag := longest - quickest*3/2; c.inUse && time.Duration(c.rand.Int64N(int64(lagToLeave))) < lag {
+		slowest.left = now
+	}
 }
 
-// sort orders h's nodes by lot, those in the client's zone first. A node keeps its lot, so
-// the clients of one that fails spread over all the others, and the rest stay where they are.
+// sort orders h's nodes: those that have been left come last, and the others by lot, the client's zone first. A node
+// keeps its lot, so the clients of one that fails spread over all the others, and the rest stay where they are.
 func (c *HomeChooser) sort(h Homes) {
-	for _, node := range h.Order {
-		if c.lots[node] == 0 {
-			c.lots[node] = c.rand.Uint64()
-		}
-	}
 	place := func(node cluster.NodeID) uint64 {
 		if slices.Contains(h.Near, node) {
-			return c.lots[node] >> 1
+			return c.nodes[node].lot >> 1
 		}
-		return c.lots[node] | 1<<63
+		return c.nodes[node].lot | 1<<63
 	}
-	slices.SortFunc(h.Order, func(a, b cluster.NodeID) int { return cmp.Compare(place(a), place(b)) })
+	for _, node := range h.Order {
+		c.candidate(node)
+	}
+	slices.SortFunc(h.Order, func(a, b cluster.NodeID) int {
+		return cmp.Or(cmp.Compare(c.nodes[a].left, c.nodes[b].left), cmp.Compare(place(a), place(b)))
+	})
 }

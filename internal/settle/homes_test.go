@@ -86,7 +86,7 @@ func TestClientsSpreadOverTheNodesAndLeaveOneWithAQueue(t *testing.T) {
 		if failed[next]++; home != 1 && next != home {
 			t.Fatalf("a client left n%d because n1 failed", home)
 		}
-		c.view, c.links[0].Queue = nil, 80*time.Millisecond
+		c.view, c.links[0].ReplyTime = nil, 80*time.Millisecond
 		later[c.after(10*time.Second, 40, 0)[0]]++
 	}
 	if slices.Max(first[1:]) > 240 || failed[1] > 0 || slices.Max(failed[2:]) > 290 || later[1] > 80 {
@@ -103,6 +103,39 @@ func TestHomesInTheZoneComeFirstUnlessTheyHaveOnlyJustRecovered(t *testing.T) {
 		}
 		if got := c.after(2*time.Second, 40, 0); got[0]+got[1] != 2+4 || !slices.Equal(c.homes.Near, c.layout.Near) {
 			t.Fatalf("later, the homes are %+v", c.homes)
+		}
+	}
+}
+
+func TestClientsLeaveTheOnlyNodeOfTheirZoneWhileItIsSlow(t *testing.T) {
+	const clients, ms = 200, time.Millisecond
+	for name, c := range map[string]struct {
+		near, others, backlog time.Duration
+		least, most           int
+	}{
+		"as quick as the others": {40 * ms, 30 * ms, 0, clients, clients},
+		"all are slow":           {300 * ms, 300 * ms, 0, clients, clients},
+		"a full link":            {150 * ms, 30 * ms, 0, 0, clients / 10},
+		"a backlog before it":    {40 * ms, 30 * ms, 110 * ms, 0, clients / 10},
+	} {
+		stay, back := 0, 0
+		for seed := range uint64(clients) {
+			ch := newChoice(ToHomes, 5, seed)
+			ch.layout.Near = []cluster.NodeID{1}
+			for i := range ch.links {
+				ch.links[i].ReplyTime = c.others
+			}
+			ch.links[0].ReplyTime, ch.links[0].Backlog = c.near, c.backlog
+			if ch.after(4*time.Second, 40, 0)[0] == 1 {
+				stay++
+			}
+			ch.links[0].ReplyTime, ch.links[0].Backlog = c.others, 0
+			if ch.after(shunFor+time.Second, 40, 0)[0] == 1 {
+				back++
+			}
+		}
+		if stay < c.least || stay > c.most || back != clients {
+			t.Errorf("%s: %d of %d stayed, and %d were there once it had recovered", name, stay, clients, back)
 		}
 	}
 }

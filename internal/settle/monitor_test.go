@@ -149,3 +149,16 @@ func TestALargeTransferAddsLittleToTheSilenceThatIsAllowed(t *testing.T) {
 		}
 	}
 }
+
+func TestANodesGapIsNoSilence(t *testing.T) {
+	const gap = 12 * time.Millisecond
+	w := newWatch()
+	w.links[0].Gap = gap
+	w.reply(2*gap, time.Second)
+	if w.pings > 0 {
+		t.Errorf("%d pings, which would be as many packets as the gap has saved", w.pings)
+	}
+	if took := w.untilSilent(); took > 7*gap {
+		t.Errorf("silent after %v", took)
+	}
+}

@@ -70,7 +70,6 @@ func (o *Outbox) Next(now Time) (_ Turn, ok bool) {
 	switch {
 	case o.waitedTooLong(now):
 		o.ordinary[0].refused = true
-		o.judge.refused++
 	case !o.hasTurn(now):
 		return Turn{}, false
 	default:
@@ -104,9 +103,12 @@ func (o *Outbox) waitedTooLong(now Time) bool {
 }
 
 // enter counts a request as outstanding, if it may go now.
-func (o *Outbox) enter(now Time, cost int) (goes bool) {
+func (o *Outbox) enter(now Time, cost int, isNew bool) (goes bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	if isNew {
+		o.judge.offered += cost
+	}
 	if o.waiting > 0 || !o.window.admits(now, o.outstanding, cost) {
 		return false
 	}
@@ -129,7 +131,7 @@ func (o *Outbox) enqueue(t Turn, first bool, overload *Time) (ready bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	*overload = max(*overload, o.judge.until)
-	if o.window.saturated() && o.backlog(t.queued).age < o.window.timeout {
+	if o.window.saturated() && o.oldestWait(t.queued) < o.window.timeout {
 		o.judge.until = *overload
 	}
 	o.waiting += t.cost
@@ -141,13 +143,12 @@ func (o *Outbox) enqueue(t Turn, first bool, overload *Time) (ready bool) {
 	return o.hasTurn(t.queued)
 }
 
-// succeed says that the node has taken over a group, which has so much waiting. That is no sign of an overload.
+// succeed says that the node has taken over a group, which has so much waiting.
 // Unless the node is saturated, the window widens by as much, but not beyond what an idle node takes on trust.
 func (o *Outbox) succeed(now Time, cost int) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	w := &o.window
-	o.judge.recovers = max(o.judge.recovers, now+2*longestBacklog(w.timeout))
 	if left := w.left(now); !w.saturated() {
 		w.earned, w.answered = max(left, min(left+float64(cost), flow.Trust)), max(w.answered, now)
 	}
@@ -187,20 +188,14 @@ func (o *Outbox) post(now Time, p posting) (ready bool) {
 	defer o.mu.Unlock()
 	o.count(p.change)
 	o.window.timeout, o.impatient = p.timeout, p.impatient
-	if j := &o.judge; p.served > 0 || p.shed {
+	if p.served > 0 || p.shed {
 		if p.served > 0 {
 			o.window.overloaded = o.overloaded(now)
 			o.window.served(now, p.took, o.unexplainedWait(now), p.served)
 		} else {
 			o.window.shed()
 		}
-		j.answers, j.served = j.answers+1, j.served+p.served
-		if p.shed || o.window.saturated() {
-			j.saturated++
-		}
-		if j.due(now, &o.window) {
-			j.review(now, o.backlog(now), &o.window)
-		}
+		o.judge.answered(now, p.served, o.waiting, &o.window)
 	}
 	return o.hasTurn(now) || o.waitedTooLong(now)
 }
@@ -210,15 +205,15 @@ func (o *Outbox) unexplainedWait(now Time) time.Duration {
 	if !o.impatient || o.overloaded(now) {
 		return 0
 	}
-	return o.backlog(now).age
+	return o.oldestWait(now)
 }
 
-func (o *Outbox) backlog(now Time) backlog {
-	b := backlog{cost: o.waiting, requests: len(o.first) + len(o.ordinary)}
-	if len(o.ordinary) > 0 {
-		b.age = now - o.ordinary[0].queued
+// oldestWait returns that of the ordinary requests, or zero.
+func (o *Outbox) oldestWait(now Time) time.Duration {
+	if len(o.ordinary) == 0 {
+		return 0
 	}
-	return b
+	return now - o.ordinary[0].queued
 }
 
 // shut reports whether the door is, to a group that has requests waiting or not. It counts so many that it has refused.

@@ -1,95 +1,77 @@
 package settle
 
-import "time"
+import (
+	"time"
 
-// An overloadJudge decides whether a node is offered more than it can serve.
-//
-// A stall, an election, a burst or a slow network leaves a backlog that shrinks once the node serves. So an overload is proved
-// only at a node that serves all it can, by a backlog that is long and grows fast, or one that stands at twice that length or age.
-// What a stall has left does not count, nor what gathered while the node had room: that is the window's own doing.
-// It lasts while much is refused, here or at MaxPending. A few refusals may be its own doing, and prove nothing.
+	"github.com/tallyhoe/verdict/internal/model/flow"
+)
+
+// An overloadJudge knows whether a node is offered more than it can serve. One client's calls are too few to tell,
+// so it passes its demand to the node, which hears many. It gives the same to a [flow.Judge] of its own,
+// which waits longer, since other clients' backlogs may only be taking their turn. That one finds the overload of one client's link or share, and of a node of an earlier release.
 type overloadJudge struct {
-	period                 // the present one
-	last     period        // the one before
-	recovers Time          // from a stall, an election or an idle time. Until then, the groups hand in what they have kept back
-	excused  int           // the part of the backlog that does not count
-	eased    Time          // when a period last found the node with room
-	stall    time.Duration // the longest period since the backlog began
-	until    Time          // the overload lasts
+	period      // the present one
+	until  Time // the overload lasts
+
+	own    flow.Judge
+	untold flow.Demand // of the last period, if the node has yet to hear it
 }
 
-// A period is the time between two reviews: half a timeout, and then until the next answer.
+// A period is half a timeout, and then until the next answer.
 type period struct {
 	began            Time
-	waited           int // the cost that waited then
-	answers, refused int // requests
+	offered, served  int // cost
+	answers, refused int // requests; the latter were not offered
 	saturated        int // answers that found the node so
-	served           int // cost
-
-	// Once it is over:
-	length time.Duration
-	growth float64 // of the backlog, in cost a second; zero unless the node was saturated
-}
-
-// A backlog is what waits for a window.
-type backlog struct {
-	cost, requests int
-	age            time.Duration // of the oldest ordinary request
 }
 
 const (
-	longQueue        = 64 // more requests than chance leaves waiting at a small window
-	servedPerRefusal = 8  // at most, for an overload to last
+	longQueue   = 64 // more requests than chance leaves waiting at a small window
+	ownPatience = 3  // times that of a node
 )
 
-// longestBacklog is the most work that a stall or an outage is expected to leave waiting.
-func longestBacklog(timeout time.Duration) time.Duration { return 3 * timeout }
-
-func (p *period) refusedMuch() bool { return servedPerRefusal*p.refused > p.answers }
-
-// servesIn returns the cost that would be served in d, at the rate of p.
-func (p *period) servesIn(d time.Duration) int {
-	return int(float64(p.served) * float64(d) / float64(max(p.length, 1)))
+// answered counts an answer, while so much waits. served is zero if the node has turned the request away.
+func (j *overloadJudge) answered(now Time, served, waiting int, w *window) {
+	j.answers, j.served = j.answers+1, j.served+served
+	if served == 0 || w.saturated() {
+		j.saturated++
+	}
+	if now-j.began >= w.timeout/2 && j.served > 0 {
+		j.endPeriod(now, waiting, w)
+	}
+	if w.report.Overloaded || now < j.own.Until {
+		j.until = max(j.until, now+2*w.timeout+2*w.round())
+	}
 }
 
-// due reports whether the period is over.
-func (j *overloadJudge) due(now Time, w *window) bool { return now-j.began >= w.timeout/2 }
+func (j *overloadJudge) endPeriod(now Time, waiting int, w *window) {
+	refused := j.refused * j.served / j.answers
+	length := min(now-j.began, 2*w.timeout) // a longer one has a stall or an idle time, and counts in part
+	offered := float64(j.offered+refused) * float64(length) / float64(now-j.began)
+	d := flow.Demand{Served: j.served, Usual: w.servesIn(length), Offered: int(offered)}
+	d.Backlog = time.Duration(float64(length) * float64(waiting) / float64(j.served))
+	if j.refused > 0 { // MaxPending has kept it short
+		d.Backlog = max(d.Backlog, flow.LongestBacklog(w.timeout))
+	}
+	// What gathers while the node has room is the window's own doing. That proves no overload, and ends none.
+	if now >= j.until && 2*j.saturated <= j.answers {
+		d.Offered = min(d.Offered, d.Served)
+	}
+	if !w.report.Overloaded {
+		j.own.Hear(now, ownPatience*w.timeout, d)
+	}
+	if (waiting > 0 || j.saturated > 0) && w.way() < w.longestWay() { // a queue on the client's own way is not the node's affair
+		j.untold = d
+	}
+	j.period = period{began: now}
+}
 
-// review ends the period.
-func (j *overloadJudge) review(now Time, b backlog, w *window) {
-	longest := longestBacklog(w.timeout)
-	j.length = now - j.began
-	if j.began == 0 { // the node's speed is not known yet
-		j.recovers = max(j.recovers, now+longestBacklog(shortestTimeout))
-	} else if j.length > 2*max(j.last.length, w.timeout/2) {
-		j.recovers = max(j.recovers, now+min(j.length, longest))
-	}
-	j.stall = max(j.stall, min(j.length, b.age))
-	if b.cost == 0 {
-		j.stall = 0
-	}
-	if j.saturated == 0 {
-		j.excused += max(b.cost-j.waited, 0)
-	}
-	j.excused = min(j.excused, b.cost)
-	if now <= j.recovers {
-		j.excused = b.cost
-	}
-	saturated := 2*j.saturated > j.answers
-	if saturated {
-		j.growth = float64(b.cost-j.waited) / j.length.Seconds()
-	}
-	if !saturated || !w.saturated() {
-		j.eased = now
-	}
-
-	long := max(w.servesIn(longest), j.servesIn(longest), j.last.servesIn(longest))
-	grown, growth := b.cost-j.excused, min(j.growth, j.last.growth)
-	surges := grown > long && b.requests*grown >= longQueue*b.cost && growth > 0 && grown+int(growth*longest.Seconds()) > 2*long
-	stands := min(now-j.eased, b.age) > longest && grown > 2*long && b.cost >= j.last.waited
-	overdue := saturated && b.age > 2*longest+2*j.stall && b.cost >= j.last.waited
-	if surges || stands || overdue || j.refusedMuch() && j.last.refusedMuch() {
-		j.until = now + longest + 2*w.round()
-	}
-	j.last, j.period = j.period, period{began: now, waited: b.cost}
+// Demand returns what the driver is to tell the node, if anything, with the chance of [flow.Tellers] to the node's clients.
+// It is to ask after the node's answers.
+func (o *Outbox) Demand() (_ flow.Demand, ok bool) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	d := o.judge.untold
+	o.judge.untold = flow.Demand{}
+	return d, d.Served > 0 && o.impatient
 }

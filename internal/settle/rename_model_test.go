@@ -99,7 +99,39 @@ func (m *harshModel) Finish(r *Request[int]) {
 	}
 }
 
+func (m *harshModel) cancel(t Ticket, named outcome.ID) {
+	id := m.byID[named]
+	m.later(func() {
+		o := committed
+		if !id.applied {
+			id.void, o = true, cancelled
+		}
+		m.later(func() { m.CancelAnswer(m.now, t, o) })
+	})
+}
+
 func TestNewIDsAndResendsBesideQuestionsGiveNoWrongAnswer(t *testing.T) {
+	playHarshly(t, func(*harshModel) {})
+}
+
+func TestLostHomesAndTheClientsOwnCancellationsGiveNoWrongAnswer(t *testing.T) {
+	goingOn := 0
+	playHarshly(t, func(m *harshModel) {
+		m.SetHomes(Homes{Order: []cluster.NodeID{3, 2, 1}})
+		m.cfg.Impatient = true
+		m.cfg.Cancel = func(t Ticket, id outcome.ID) {
+			if !m.pending.find(t).Cancelled {
+				goingOn++
+			}
+			m.cancel(t, id)
+		}
+	})
+	if goingOn == 0 {
+		t.Error("no write was cancelled only for its verdict")
+	}
+}
+
+func playHarshly(t *testing.T, prepare func(*harshModel)) {
 	renamed := 0
 	for seed := range uint64(1000) {
 		m := &harshModel{
@@ -107,6 +139,7 @@ func TestNewIDsAndResendsBesideQuestionsGiveNoWrongAnswer(t *testing.T) {
 			byID:  map[outcome.ID]*harshID{}, byWrite: map[int][]*harshID{},
 		}
 		m.Group = New(Config{ElectionTimeout: electionTimeout, MaxPending: 100, Seed: seed}, []cluster.NodeID{1, 2, 3}, m)
+		prepare(m)
 		for len(m.writes) < 40 {
 			if m.step(); m.rand.IntN(10) == 0 {
 				r := m.draft()

@@ -98,7 +98,8 @@ func (w *window) limit(now Time) int {
 	if !w.saturated() { // a way that has suddenly grown has not lowered what the node can serve
 		earned = max(earned, w.servesIn(min(2*w.way(), w.longestWay())))
 	}
-	return min(w.report.Allowance+earned, widestWindow)
+	assured := int(float64(w.report.Share) * min(w.round(), w.longestWay()).Seconds())
+	return min(max(w.report.Allowance+earned, assured), widestWindow)
 }
 
 // left returns what is left of the earned cost, which fades once answers are overdue.

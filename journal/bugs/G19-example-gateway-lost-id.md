@@ -8,6 +8,6 @@
 
 **Cost.** One read for each write that loses, in the example only.
 
-**Tests.** TestTheExampleGatewayTellsABuyerWhoRetriesThatHerSeatsAreHers.
+**Tests.** TestOneCommandOpensTheShop, since [the shop](../334-the-example-shop.md) has replaced that gateway.
 
 **Checked** by a model that did not write the fix: its test fails without it. A release of a seat that somebody else holds now says `done already`, since the buyer does not have it.

@@ -1,6 +1,6 @@
 # K18. A bare majority waits for an operator after a reboot, or after two restarts together
 
-**Open.** No fix is possible that keeps the promises about disks.
+A limit of the design: no default can end this wait and keep the promises about disks. [`--vouch-after`](../344-vouching-on-a-timer.md) ends it for operators who never restore a disk.
 
 **Who found it.** The model that built [the rule](../147-the-audit-of-the-new-features.md).
 
@@ -20,6 +20,4 @@ Nor can B and C vouch for A (argued). They would have to know that nothing commi
 
 The cases that had no such twin are mended: [another member's start](consensus-3-one-start-ended-anothers-proof.md), voters that had given up their trust, and [groups of two](tools-5-two-voters-and-a-learner-took-no-proof.md).
 
-**Tests.** TestRecoverHelpsAfterTwoProcessesOfABareMajorityRestartTogether and TestRecoverHelpsAfterOneMachineOfABareMajorityReboots check on real processes that `status` fails, and that one `recover --yes` loses nothing.
-
-**Expected to fail:** TestABareMajorityServesThroughAReboot
+**Tests.** TestRecoverHelpsAfterTwoProcessesOfABareMajorityRestartTogether and TestRecoverHelpsAfterOneMachineOfABareMajorityReboots check on real processes that `status` fails, and that one `recover --yes` loses nothing. TestABareMajorityServesThroughAReboot has the flag.

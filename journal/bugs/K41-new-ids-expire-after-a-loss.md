@@ -2,7 +2,7 @@
 
 **Expected to fail:** TestANewIDIsServedRightAfterARestore.
 
-Open for that minute, and mended for later. The answer is true, and the write is not executed, but the clients cannot write meanwhile.
+Open for that minute at the default settings, and mended for later. [The setting `id-lead`](../340-a-shorter-lead-for-ids.md) shortens it. The answer is true, and the write is not executed, but the clients cannot write meanwhile.
 
 **Who found it.** The model that built the restore, which stated it as a limit.
 

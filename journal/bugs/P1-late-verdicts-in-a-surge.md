@@ -4,6 +4,8 @@
 
 **Also known as** K21, K58 and history-11. A model that checked records of clients' requests offered one group 900,000 writes a second, on five cores. In two runs, 10% and 7% of the verdicts were late, the last after 631 ms.
 
+**Narrowed for hundreds of clients** by [journal 311](../311-verdicts-in-a-surge.md).
+
 **Narrowed again** by [journal 208](../208-a-deadline-in-every-queue.md), which times the nodes' part and the client's apart, and measures ten designs. That finder's script is now late in two quiet runs of eight, by at most 67 ms, where it was in all eight, by up to 535.
 
 **Narrowed by [credit](../95-credit.md), and still open for nodes with well under a core each, and for hundreds of clients.** What follows is from before that.

@@ -447,7 +447,7 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [K13. Time was lost when leaders died before their first stamps](K13-a-trimmed-log-renamed-its-stamp.md)
 - [K15. Suspicions of wrong answers that were never settled](K15-suspicions-that-were-never-settled.md)
 - [K17. After a loss by old copies, the node with the true history panicked at each start](K17-the-true-history-panicked-at-each-start.md)
-- [K18. A bare majority waits for an operator after a reboot, or after two restarts together](K18-a-bare-majority-waits-for-an-operator.md) **open**
+- [K18. A bare majority waits for an operator after a reboot, or after two restarts together](K18-a-bare-majority-waits-for-an-operator.md)
 - [K19. A cut-off node among outdated voters waits, and does not say `unknown`](K19-a-wait-among-outdated-voters.md) **open**
 - [K20. A flood of connections keeps new clients out](K20-a-flood-keeps-clients-out.md) **open**
 - [K23. Verdicts were late on 320 machines](K23-late-verdicts-on-320-machines.md) **open**
@@ -464,7 +464,7 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [K43. Answers are slow in a surge's first second](K43-slow-answers-as-a-surge-begins.md) **open**
 - [K44. Clients refuse calls that their group has room for](K44-needless-refusals.md)
 - [K45. Disks that another program keeps full stop reads and releases](K45-full-disks-stop-reads-and-releases.md) **open**
-- [K46. A full disk can fail the store until a restart](K46-a-full-disk-needs-a-restart.md) **open**
+- [K46. A full disk can fail the store until a restart](K46-a-full-disk-needs-a-restart.md)
 - [K48. A node whose clock was far behind refused a peer's newer certificate](K48-a-newer-certificate-and-a-slow-clock.md) **open**
 - [K49: fresh plain writes were cancelled after the leader's clock had been moved on](K49-an-old-reading-of-a-moved-clock.md)
 - [K50. One client's fast clock made others get `no-room` after a shortage](K50-a-fast-clock-prolonged-a-shortage.md)
@@ -554,8 +554,8 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [state-3. A write that lost leaked the names of its keys](state-3-a-lost-write-leaked-its-keys.md)
 - [state-4. A release that returned its hold was refused](state-4-a-release-that-returned-its-hold.md)
 - [steady-1. The proxy took a slow large write for an outage](steady-1-a-probe-waited-for-credit.md)
-- [stop-1. Nodes that stop together close their connections after 5.3 s](stop-1-nodes-that-stop-together-close-late.md) **open**
-- [stopped-1. A stopped replica pinned its node's log](stopped-1-a-stopped-replica-pins-the-log.md) **open**
+- [stop-1. Nodes that stop together close their connections after 5.3 s](stop-1-nodes-that-stop-together-close-late.md)
+- [stopped-1. A stopped replica pinned its node's log](stopped-1-a-stopped-replica-pins-the-log.md)
 - [tape-1. `restore` refused a backup on the very nodes that it came from](tape-1-a-backup-did-not-fit-its-own-nodes.md)
 - [tape-2. `backup` failed, with a false reason, amid plain writes with large replies](tape-2-a-shortage-stopped-backups.md)
 - [tools-1. The systemd units killed every busy node and proxy](tools-1-the-units-killed-busy-nodes.md)
@@ -574,3 +574,18 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [resend-4. An ID that was left open twice lost its place](resend-4-an-id-lost-its-place.md)
 - [review-299. An import made expiring fields last for ever](review-299-an-import-made-expiring-fields-last.md)
 - [bridge-1. A starved leader's side looked for no relay](bridge-1-a-starved-leader-looked-for-no-relay.md)
+- [marks-1. Any value passed for the mark of a sale](marks-1-any-value-passed-for-a-sale.md)
+- [window-1. The Go client said `Unknown` in an overload, with no node cut off](window-1-unknown-in-an-overload.md)
+- [window-2. What homes forward starves a saturated leader's own clients](window-2-homes-starve-a-leaders-own-clients.md) **open**
+- [outbox-1. An outbox that had used up its IDs dropped results](outbox-1-an-outbox-without-ids.md)
+- [load-1. A resumed load exited with 0, and lacked keys](load-1-a-resumed-load-lacked-keys.md)
+- [delete-1. `delete` removed keys that it had not listed](delete-1-keys-that-were-not-listed.md)
+- [lists-1. On a slow machine, a failover can refuse BullMQ's scripts](lists-1-a-failover-can-refuse-bullmqs-scripts.md)
+- [demand-1. A reader could make a node refuse other clients](demand-1-a-reader-could-claim-an-overload.md)
+- [group-1. A starting node refused a transaction that named its group](group-1-a-starting-node-judged-a-group.md)
+- [rescue-1. The Go client cancelled a write that it had itself resent](rescue-1-a-resent-write-was-cancelled.md)
+- [shut-1. A shut window hid a hang-up, and leases were renewed](shut-1-a-shut-window-hid-a-hang-up.md)
+- [level-1. A node that had missed `finalize` called a write with `ONCE` not run](level-1-a-copy-at-a-node-that-missed-finalize.md)
+- [removed-1. A removed voter made a majority, so a cut-off node waited](removed-1-a-removed-voter-made-a-majority.md)
+- [fate-1. A proxy answers `FATE` with `unknown` for a group without a leader](fate-1-a-proxy-says-unknown-of-a-group-without-a-leader.md) **open**
+- [distance-1. A leader's freeze passed for distance, and late writes ran](distance-1-a-freeze-passed-for-distance.md)

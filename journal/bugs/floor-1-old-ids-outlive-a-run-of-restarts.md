@@ -15,4 +15,4 @@ The first version counted a pause of the process as unbroken service, and so fre
 
 Some lag must stay: a write that is resent just after an outage looks like a new one with an old ID. A floor that lags keeps more outcomes, so it never let a write run twice.
 
-The plan `copies` still raises this alarm, though the manual is kept: see [journal 298](../298-a-review-of-the-critical-path.md#still-open).
+The plan `copies` went on raising this alarm, though the manual was kept. There the judge was wrong: see [journal 352](../352-old-ids-between-outages.md).

@@ -15,4 +15,4 @@ A plain write is now late if its connection has blocked, and its input is known 
 
 **Cost.** A client that closes its half right after `CHANGES $ BLOCK` and a plain write has that write refused.
 
-**Tests.** TestAReadThatFailsGivesInputNoNewDate, TestAHangUpEndsABlockAndTheWriteBehindIt.
+**Tests.** TestAReadThatFailsGivesInputNoNewDate, TestAHangUpEndsABlockAndTheWriteBehindIt, TestAWriteBehindAReadOfADeadGroupDoesNotOutliveItsClient.

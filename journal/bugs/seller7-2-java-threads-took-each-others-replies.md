@@ -10,4 +10,4 @@
 
 **Not chosen.** A lock would make every thread wait for a `follow` that blocks, or for a group that is down. A connection for each thread would leak with short-lived threads.
 
-**Test.** TestThreadsThatShareTheJavaExampleGetTheirOwnReplies fails without the fix.
+**Test.** TestThreadsThatShareTheJavaClientGetTheirOwnReplies fails without the fix.

@@ -1,7 +1,5 @@
 # stopped-1. A stopped replica pinned its node's log
 
-Mended for a replica with another history. **Open** for one that an entry does not fit, which now takes a further bug.
-
 **Found by** the models that worked on [consensus-1](consensus-1-two-histories-unnoticed.md), by reading.
 
 **How it showed.** With one replica stopped, another group took 1 GiB of writes, and the node's first segment was still there.
@@ -21,8 +19,6 @@ Mended for a replica with another history. **Open** for one that an entry does n
 Naming the replica would not help, since the new one has the same ID. Removing the file could cost the only copy of a write, since the volumes may only be unmounted.
 So the file now stops the group on that node, with or without a replica. TestAStopHoldsWithoutItsReplica fails without that.
 
-**What is open.** After [an entry that does not fit](consensus-2-one-entry-ended-four-processes.md), the state is half changed, and must not be saved. The state before that entry could be rebuilt from the disk, but the log can be read only at a start. That was not built.
+**The other stop.** After [an entry that does not fit](consensus-2-one-entry-ended-four-processes.md), the state is half changed, and must not be saved. [The store rebuilds](../346-shelving-a-stopped-replica.md) the state before that entry.
 
-**Test.** TestAStoppedReplicaLetsItsNodeCutTheLog fails without the fix.
-
-**Expected to fail:** TestAReplicaThatAnEntryDoesNotFitReleasesTheLog
+**Tests.** TestAStoppedReplicaLetsItsNodeCutTheLog, TestAReplicaThatAnEntryDoesNotFitReleasesTheLog and TestAShelvedReplicaLetsTheLogBeCutAndKeepsItsEntries fail without the fixes.

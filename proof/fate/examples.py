@@ -173,6 +173,28 @@ def lost_write_of_a_fast_site(without):
     return g, at_most_once(g.s)
 
 
+@examples.counterexample("the lead never grows")
+def lost_write_above_a_narrow_fence(without):
+    date = NOW + 2 * MAX_LEAD
+    g = Request(without, date=date)
+    g.narrow_lead(NOW + MAX_LEAD, MAX_LEAD - 1_000)
+    g.catch_up(FOLLOWER)
+    g.narrow_lead(NOW + MAX_LEAD, 0)
+    g.write(RESENDABLE, 1)
+    g.recover_with_loss(FOLLOWER, 100, NOW + MAX_LEAD)
+    g.begin_entry(101, date, 0)
+    g.write(RESENDABLE, 101)
+    return g, at_most_once(g.s)
+
+
+@examples.counterexample("the lead shrinks no faster than time passes")
+def forwarded_write_is_ahead_again(without):
+    g = Request(without, date=NOW + MAX_LEAD)
+    g.propose(RESENDABLE, 1)
+    g.narrow_lead(NOW, 1)
+    return g, forwarded_id_is_never_ahead(g.s, RESENDABLE, 1)
+
+
 @examples.tour
 def tour(without):
     g = Request(without)
@@ -187,6 +209,7 @@ def tour(without):
     g.change_keys(0)
     g.say_no_room(HEAD)
     g.move_mark(NOW + 1)
+    g.narrow_lead(NOW + 2, 1)
     g.begin_entry(2, 2 * NOW, NOW + 1)
     g.forget(HEAD)
     g.recover_with_loss(FOLLOWER, 100, 2 * NOW)

@@ -27,6 +27,13 @@ def time_rises_within_a_history(s, r):
 
 
 @invariant
+def lead_shrinks_within_a_history(s, r):
+    same_history = s.first_term[r] == s.first_term[HEAD]
+    shrinks = And(s.lead(r) >= s.lead(HEAD), s.time[r] + s.lead(r) <= s.time[HEAD] + s.lead(HEAD))
+    return And(s.narrowing[r] >= 0, Implies(same_history, shrinks))
+
+
+@invariant
 def table_is_true(s, r):
     return Or(
         s.outcome[r] == ABSENT,
@@ -44,6 +51,13 @@ def threshold_is_true(s, r):
 def decided_id_stays_known(s):
     """Its date is bounded by group time, which is what lets a recovery put the fence above it."""
     return Implies(Or(is_executed(s), s.cancelled), And(s.is_known(HEAD), s.date - MAX_LEAD <= s.top_time, s.since <= s.top_term))
+
+
+@invariant
+def replica_bounds_the_ids_that_it_lacks(s, r):
+    """So a recovery from it need not fence off more than its own lead."""
+    lacks = And(Or(is_executed(s), s.cancelled), s.first_term[r] == s.first_term[HEAD], Not(s.is_known(r)))
+    return Implies(lacks, s.date <= s.top_time + s.lead(r))
 
 
 @invariant

@@ -22,6 +22,7 @@ class State(logic.State):
     # By replica: kv.State, and the term of the last entry applied.
     applied_term = Variable(0, keys=1)
     time = Variable(0, keys=1)
+    narrowing = Variable(0, keys=1)  # of the lead
     floor = Variable(0, keys=1)
     mark = Variable(0, keys=1)
     fence = Variable(0, keys=1)
@@ -77,4 +78,7 @@ class State(logic.State):
 
     def is_ahead(self, r):
         """Says that the ID is dated too far ahead to be used yet."""
-        return self.date - MAX_LEAD > self.time[r]
+        return self.date > self.time[r] + self.lead(r)
+
+    def lead(self, r):
+        return MAX_LEAD - self.narrowing[r]

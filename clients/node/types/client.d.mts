@@ -43,6 +43,11 @@ export class Verdict {
      */
     cancel(key: string, id: string): Promise<Outcome>;
     /**
+     * Makes any read, and returns its reply.
+     * @param {(string | number)[]} command @returns {Promise<any>}
+     */
+    read(command: (string | number)[]): Promise<any>;
+    /**
      * Reads keys. Those of one tag are read at one instant.
      * @param {string[]} keys @returns {Promise<(string | null)[]>}
      */

@@ -1,15 +1,15 @@
 """Request IDs, and what the client's calls return and raise."""
 
+import os
 import time
-import uuid
 from dataclasses import dataclass
 from typing import Any, Literal, NamedTuple
 
 
 def new_id() -> str:
     """Returns a request ID, which is a UUIDv7. Settle its write within the retention period, five minutes by default."""
-    now = f"{time.time_ns() // 1_000_000:012x}"
-    return f"{now[:8]}-{now[8:]}-7{str(uuid.uuid4())[15:]}"
+    now, noise = f"{time.time_ns() // 1_000_000:012x}", os.urandom(9).hex()
+    return f"{now[:8]}-{now[8:]}-7{noise[:3]}-8{noise[3:6]}-{noise[6:]}"
 
 
 @dataclass(frozen=True)

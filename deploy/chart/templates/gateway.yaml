@@ -20,9 +20,25 @@ spec:
           args:
             - proxy
             - --listen=127.0.0.1:6379
-            - --insecure # only the pod's own containers can reach its loopback
+            - --admin=[$(POD_IP)]:7600
+            - --insecure # only the pod's own containers can reach its loopback, and --admin has only probes and metrics
             - --log-format=json
             {{- include "verdict.clientFlags" (list . "gateway") | nindent 12 }}
+          env:
+            - {name: POD_IP, valueFrom: {fieldRef: {fieldPath: status.podIP}}}
+          ports:
+            - {name: proxy-admin, containerPort: 7600}
+          startupProbe:
+            httpGet: {path: /healthz, port: 7600}
+            periodSeconds: 1
+            failureThreshold: 60
+          livenessProbe:
+            httpGet: {path: /healthz, port: 7600}
+            timeoutSeconds: 5
+            failureThreshold: 6
+          readinessProbe:
+            httpGet: {path: /readyz, port: 7600}
+            periodSeconds: 2
           {{- include "verdict.containerSecurity" . | nindent 10 }}
           volumeMounts:
             - {name: access, mountPath: /etc/verdict, readOnly: true}

@@ -1,4 +1,5 @@
-{{- if .Values.init.enabled }}
+{{- if and .Values.init.enabled .Release.IsInstall }}
+# Never at an upgrade: after a loss of all volumes, that would make every seat free.
 # Not a hook: 'helm install --wait' runs those once the nodes are ready, and they wait for this.
 apiVersion: batch/v1
 kind: Job

@@ -1,4 +1,6 @@
-import java.net.URI;
+import com.tallyhoe.verdict.Outcome;
+import com.tallyhoe.verdict.Verdict;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
@@ -7,12 +9,12 @@ import java.util.stream.IntStream;
 /** Eight threads share one client. Half of their holds are of a sold seat, and half of free ones. Prints how many were told the truth. */
 final class Threads {
     public static void main(String[] args) throws Exception {
-        var v = new Verdict(URI.create(args[0]), 60_000);
-        v.write(Verdict.newId(), List.of("SET", "{sold}:1", "sold:bob"));
+        var v = new Verdict(args[0], Duration.ofMinutes(1));
+        v.write("SET", "{sold}:1", "sold:bob").join();
         var holds = IntStream.range(0, 800).<Callable<Boolean>>mapToObj(i -> () -> {
             boolean free = i % 2 == 0;
-            var outcome = v.hold(Verdict.newId(), List.of(free ? "{free}:" + i : "{sold}:1"), "ann", 600_000);
-            return outcome instanceof Verdict.Committed c && c.won() == free;
+            var outcome = v.hold(List.of(free ? "{free}:" + i : "{sold}:1"), "ann", 600_000).join();
+            return outcome instanceof Outcome.Committed c && c.won() == free;
         }).toList();
         var threads = Executors.newFixedThreadPool(8);
         try {

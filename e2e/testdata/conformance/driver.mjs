@@ -14,6 +14,13 @@ async function follow(prefix) {
 const calls = {
   id: newId,
   hold: (id, token, ms, ...seats) => v.hold(seats, token, +ms, { id }),
+  holds: (token, ...seats) => Promise.all(seats.map((seat) => v.hold([seat], token, 600_000))).then((all) => all.map((o) => describe(o)[0]).join("")),
+  get: (...keys) => v.get(...keys).then((values) => values.map(String).join(" ")),
+  ttl: (key) => v.ttlMs(key).then(String),
+  read: (...command) => v.read(command).then(String),
+  order: (name, data, ...seats) => v.confirmCart(name, seats, {}, { data }),
+  data: (name) => v.cartData(name),
+  wait: (name) => v.waitCart(name),
   try: (token, ms, ...seats) => v.tryHold(seats, token, +ms),
   best: (id, token, n, ms, prefix, ...rows) => v.holdBest(prefix, rows, token, +n, +ms, { id }).then((o) => (o.won ? o.result.join(" ") : o)),
   bits: (prefix, ...rows) => v.seatMap(prefix, rows).then((bits) => bits.toString("hex")),

@@ -1,11 +1,73 @@
-"""Makes the calls that e2e/driver_test.go describes."""
+"""Makes the calls that e2e/driver_test.go describes, in the form that its first argument names."""
 
+import asyncio
 import sys
 import threading
+from concurrent.futures import ThreadPoolExecutor
 
-from verdict import Committed, NotApplied, Refused, Unknown, Verdict, new_id
+from verdict import AsyncVerdict, Committed, NotApplied, Refused, Unknown, Verdict, new_id
 
-v = Verdict(sys.argv[1], timeout=int(sys.argv[2]) / 1000)
+
+class Blocking(Verdict):
+    def holds(self, token, seats):
+        with ThreadPoolExecutor(8) as threads:
+            return list(threads.map(lambda seat: self.hold(seat, token, 600_000), seats))
+
+
+class Batched:
+    """Makes each call as a batch."""
+
+    def __init__(self, *args, **options):
+        self.client = Verdict(*args, **options)
+        self.follow = self.client.follow
+
+    def __getattr__(self, name):
+        def call(*args, **options):
+            batch = self.client.batch()
+            getattr(batch, name)(*args, **options)
+            [result] = batch.run()
+            if isinstance(result, Exception):
+                raise result
+            return result
+
+        return call
+
+    def holds(self, token, seats):
+        batch = self.client.batch()
+        for seat in seats:
+            batch.hold(seat, token, 600_000)
+        return batch.run()
+
+
+class Awaited:
+    """Makes each call in an event loop."""
+
+    def __init__(self, *args, **options):
+        self.client, self.loop = AsyncVerdict(*args, **options), asyncio.new_event_loop()
+        threading.Thread(target=self.loop.run_forever, daemon=True).start()
+
+    def wait(self, awaitable):
+        async def task():
+            return await awaitable
+
+        return asyncio.run_coroutine_threadsafe(task(), self.loop).result()
+
+    def __getattr__(self, name):
+        return lambda *args, **options: self.wait(getattr(self.client, name)(*args, **options))
+
+    def follow(self, prefix):
+        maps = self.client.follow(prefix)
+        while True:
+            yield self.wait(anext(maps))
+
+    def holds(self, token, seats):
+        batch = self.client.batch()
+        for seat in seats:
+            batch.hold(seat, token, 600_000)
+        return self.wait(batch.run())
+
+
+v = {"blocking": Blocking, "batch": Batched, "asyncio": Awaited}[sys.argv[1]](sys.argv[2], timeout=int(sys.argv[3]) / 1000)
 shown = "none"
 
 
@@ -26,6 +88,20 @@ def call(words):
             return new_id()
         case ["hold", id, token, ms, *seats]:
             return v.hold(seats, token, int(ms), id=id)
+        case ["holds", token, *seats]:
+            return "".join(describe(outcome)[0] for outcome in v.holds(token, seats))
+        case ["get", *keys]:
+            return " ".join(value or "null" for value in v.get(*keys))
+        case ["ttl", key]:
+            return v.ttl_ms(key)
+        case ["read", *command]:
+            return v.read(*command)
+        case ["order", name, data, *seats]:
+            return v.confirm_cart(name, seats, data=data)
+        case ["data", name]:
+            return v.cart_data(name)
+        case ["wait", name]:
+            return v.wait_cart(name)
         case ["try", token, ms, *seats]:
             return v.try_hold(seats, token, int(ms))
         case ["best", id, token, n, ms, prefix, *rows]:

@@ -40,7 +40,7 @@ const maxOpenCuts = 64
 // while a base is taken, since no log would keep them for that long.
 //
 // Invariants:
-//  1. Between two gaps, each of a group's runs begins where the one before has ended.
+//  1. Between two gaps, in whichever groups, each of a group's runs begins where the one before has ended.
 //  2. A cut's base was finished before the cut was asked for, so no group's copy is beyond the cut.
 //  3. No group has had a gap between the beginning of that base and the cut's confirmation.
 type Recorder struct {
@@ -75,16 +75,18 @@ func (r *Recorder) Mark() Mark {
 }
 
 // Route takes the answers to a survey that was begun at m. It returns the groups that have lost entries, and so need a new base.
+// Then all groups skip to the present: that base will have their unread entries, and a group that stayed behind could spoil it with a gap of its own.
 func (r *Recorder) Route(m Mark, holdings []Holding) (gaps []cluster.GroupID) {
 	byGroup := map[cluster.GroupID][]Holding{}
 	for _, h := range holdings {
 		byGroup[h.Group] = append(byGroup[h.Group], h)
 	}
+	present := Tails{}
 	for g := range cluster.GroupID(len(r.sources)) {
 		source := chooseSource(m.Tails[g], byGroup[g])
 		switch {
 		case source.Follows:
-			r.sources[g] = source.Node
+			r.sources[g], present[g] = source.Node, source.Applied
 		case source.Node != 0 && r.head.Tails[g] == m.Tails[g]: // otherwise the reading has gone on meanwhile
 			if m.Tails[g].Index != 0 {
 				gaps = append(gaps, g)
@@ -92,6 +94,11 @@ func (r *Recorder) Route(m Mark, holdings []Holding) (gaps []cluster.GroupID) {
 			r.sources[g], r.head.Tails[g] = source.Node, source.Applied
 			r.head.Base, r.open = Base{}, nil
 			r.gaps++
+		}
+	}
+	for g, at := range present {
+		if len(gaps) > 0 && at.Index > r.head.Tails[g].Index {
+			r.head.Tails[g] = at
 		}
 	}
 	return gaps
@@ -140,6 +147,9 @@ func (r *Recorder) confirm() {
 		r.open = slices.Delete(r.open, 0, 1)
 	}
 }
+
+// Undecided reports whether some cut waits for the entries that confirm or refute it.
+func (r *Recorder) Undecided() bool { return len(r.open) > 0 }
 
 // Unbroken reports whether every group has been read without a gap since m.
 func (r *Recorder) Unbroken(m Mark) bool { return m.gaps == r.gaps && len(m.Tails) == len(r.sources) }

@@ -20,7 +20,8 @@ type Run struct {
 	Data  []byte // for each entry: term:8  type:1  length:4  bytes
 }
 
-const entryHead = 13
+// EntryHead is the bytes that a Run adds to each entry.
+const EntryHead = 13
 
 var le = binary.LittleEndian
 
@@ -28,7 +29,7 @@ var le = binary.LittleEndian
 func NewRun(g cluster.GroupID, after message.EntryID, entries []*raftpb.Entry) Run {
 	size := 0
 	for _, e := range entries {
-		size += entryHead + len(e.Data)
+		size += EntryHead + len(e.Data)
 	}
 	r := Run{Group: g, After: after, Last: after, Data: make([]byte, 0, size)}
 	for _, e := range entries {
@@ -46,16 +47,16 @@ func (r Run) Replay(m *machine.Machine, end uint64) (writes int, err error) {
 	}
 	at := r.After
 	for data := r.Data; len(data) > 0 && m.Applied.Index < end; {
-		if len(data) < entryHead || uint64(len(data)-entryHead) < uint64(le.Uint32(data[9:])) {
+		if len(data) < EntryHead || uint64(len(data)-EntryHead) < uint64(le.Uint32(data[9:])) {
 			return writes, errors.New("an entry is cut short")
 		}
-		size := entryHead + int(le.Uint32(data[9:]))
+		size := EntryHead + int(le.Uint32(data[9:]))
 		next := message.EntryID{Term: le.Uint64(data), Index: at.Index + 1}
 		if next.Index > m.Applied.Index {
 			if at != m.Applied {
 				return writes, fmt.Errorf("group %d is at entry %+v, and the next follows %+v", r.Group, m.Applied, at)
 			}
-			writes += m.Apply(&raftpb.Entry{Term: &next.Term, Index: &next.Index, Type: raftpb.EntryType(data[8]).Enum(), Data: data[entryHead:size:size]}).Writes
+			writes += m.Apply(&raftpb.Entry{Term: &next.Term, Index: &next.Index, Type: raftpb.EntryType(data[8]).Enum(), Data: data[EntryHead:size:size]}).Writes
 		}
 		at, data = next, data[size:]
 	}

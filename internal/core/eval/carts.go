@@ -2,6 +2,7 @@ package eval
 
 import (
 	"bytes"
+	"math"
 	"slices"
 
 	"github.com/tallyhoe/verdict/internal/core/kv"
@@ -16,7 +17,7 @@ import (
 // This file has the writes to a cart's record. Package cart describes the keys.
 //
 //  1. A cart is in its list's sorted set while its record is open or refunding, unless it was opened below level 11.
-//  2. The write that closes a record appends its result to the outbox.
+//  2. The write that closes a record appends its result to the outbox. That cannot fail: no command may use up its IDs.
 
 func init() {
 	defineCartCall(syntax.CartConfirm, confirmCart, beginsCart)
@@ -54,12 +55,30 @@ func takesResults(c command.Call) bool {
 	switch string(functions[c.Number()].name) {
 	case "xreadgroup", "xclaim", "xautoclaim":
 		keys := slices.Collect(c.Keys())
-		return len(keys) == 1 && slices.ContainsFunc(cart.Lists[:], func(l cart.List) bool { return l.Outbox() == string(keys[0]) })
+		return len(keys) == 1 && isOutbox(keys[0])
 	}
 	return false
 }
 
+func isOutbox(key []byte) bool {
+	list, ok := bytes.CutSuffix(key, []byte(cart.List("").Outbox()))
+	return ok && slices.Contains(cart.Lists[:], cart.List(list))
+}
+
+// exhaustsOutbox reports whether last, as the last ID of the stream under key, could leave a cart's result without an ID.
+func exhaustsOutbox(key []byte, last entryID) bool { return last.ms > math.MaxInt64 && isOutbox(key) }
+
+// exhaustsOutboxWith is exhaustsOutbox for the stream, if any, that is to be moved or copied from source.
+func (t *Tx) exhaustsOutboxWith(key, source []byte) bool {
+	if !isOutbox(key) {
+		return false
+	}
+	s, ok := t.openStream(source)
+	return ok && exhaustsOutbox(key, s.last)
+}
+
 var (
+	errOutboxID  = value.ErrorOf("ERR an outbox takes no ID from 2^63 on, since the results of carts need later ones")
 	errOtherCart = value.ErrorOf("BADCART that name belongs to a cart with other contents")
 	errNotYet    = value.ErrorOf("ERR this group's leader has not yet heard that the upgrade is finalized; try again")
 	errNoCart    = value.ErrorOf("BADCART there is no cart of that name")

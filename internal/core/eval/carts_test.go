@@ -61,3 +61,21 @@ func TestPaymentWorkersGoOnAtTheMemoryLimit(t *testing.T) {
 		"XAUTOCLAIM "+outbox+" pay stranger 0 0 -> -OOM…",
 		"XACK "+outbox+" pay 1 2 -> :2")
 }
+
+func TestNoCommandLeavesAnOutboxWithoutIDsForResults(t *testing.T) {
+	const highest, high, allowed = "18446744073709551615-18446744073709551615", "9223372036854775808-0", "9223372036854775807-18446744073709551615"
+	list := cart.ListOf("ann")
+	outbox, other := list.Outbox(), string(list)+":other"
+	g := newGroup()
+	g.expect(t, "XADD "+other+" "+highest+" f v -> $"+highest, "XADD "+outbox+" 1 f v -> $1-0")
+	for _, command := range []string{
+		"XADD " + outbox + " " + highest + " f v", "XADD " + outbox + " " + high + " f v", "XADD " + outbox + " 18446744073709551615-* f v",
+		"XSETID " + outbox + " " + highest, "RENAME " + other + " " + outbox, "COPY " + other + " " + outbox + " REPLACE",
+	} {
+		g.expect(t, command+" -> -ERR an outbox takes no ID…")
+	}
+	g.expect(t, "DEL "+other+" -> :1", "XADD "+other+" "+allowed+" f v -> $"+allowed, "COPY "+other+" "+outbox+" REPLACE -> :1", "RENAME "+other+" "+outbox+" -> +OK",
+		"SET "+list.Record("ann")+" "+string(cart.Open)+" -> +OK")
+	g.write(syntax.NewCartClose(list, "ann", cart.Void))
+	g.expect(t, "XRANGE "+outbox+" "+high+" + -> [[$"+high+" [$cart $ann $result $void]]]")
+}

@@ -86,6 +86,8 @@ func rename(t *Tx, args [][]byte) value.Value {
 		return errNoKey
 	case k.Type == effect.Pool:
 		return value.Of(value.WrongType)
+	case t.exhaustsOutboxWith(args[2], args[1]):
+		return errOutboxID
 	case !bytes.Equal(args[1], args[2]):
 		t.add(effect.Effect{Kind: effect.Delete, Key: t.copy(args[1])}) // not Delete, which would end a collection's rows
 		t.replace(args[2], k)
@@ -115,6 +117,8 @@ func copyKey(t *Tx, args [][]byte) value.Value {
 		return value.Of(value.WrongType)
 	case !k.Present(), !replace && t.Get(args[2]).Present():
 		return value.Int(0)
+	case t.exhaustsOutboxWith(args[2], args[1]):
+		return errOutboxID
 	case k.Type.IsCollection() && effect.HeadOf(k.Value).ID != 0:
 		t.copyCollection(args[2], k)
 	default:

@@ -138,8 +138,9 @@ func (c *Collection) sample(count int64) iter.Seq[Member] {
 }
 
 var (
-	errCountRange = value.ErrorOf("ERR value is out of range, value must between -9223372036854775807 and 9223372036854775807")
-	errOutOfRange = value.ErrorOf("ERR value is out of range")
+	errCountRange    = value.ErrorOf("ERR value is out of range, value must between -9223372036854775807 and 9223372036854775807")
+	errNegativeCount = value.ErrorOf("ERR value is out of range, must be positive")
+	errOutOfRange    = value.ErrorOf("ERR value is out of range")
 )
 
 // sampleOf returns the function of HRANDFIELD or its like: key [count [option]], where the option asks for pairs.

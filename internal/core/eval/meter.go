@@ -20,6 +20,7 @@ const (
 	packedWork  = 32      // a member in a head that is opened
 	changeWork  = 8 << 10 // a row that changes, besides its effect
 	patternWork = 64      // a byte of a pattern after its first *, against a byte of a name
+	compareWork = 4       // a byte of an element, against one of the same length
 	searchReads = 4       // a search by order or by rank counts as so many members that are read
 
 	maxChanged = 20_000  // rows, by one write: more than a command can name

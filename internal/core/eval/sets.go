@@ -48,7 +48,7 @@ func withAtMostACount(f function) function {
 	}
 }
 
-var errNegativePops = value.ErrorOf("ERR value is out of range, must be positive")
+var errNegativePops = errNegativeCount
 
 // SPOP key [count] takes the same members on every replica: see [Tx.Random].
 func spop(t *Tx, args [][]byte) value.Value {

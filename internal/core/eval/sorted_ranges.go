@@ -104,14 +104,14 @@ func (by measure) parse(word []byte, upper bool) (bound, error) {
 	}, nil
 }
 
-// openSpan returns the sorted set under key, and its span between two words. If c is nil, failed is the reply.
-func (t *Tx) openSpan(key []byte, by measure, low, high []byte) (c *Collection, s span, failed value.Value) {
+// openSpan returns the collection under key, and its span between two words. If c is nil, failed is the reply.
+func (t *Tx) openSpan(key []byte, of effect.Type, by measure, low, high []byte) (c *Collection, s span, failed value.Value) {
 	from, badLow := by.parse(low, false)
 	to, badHigh := by.parse(high, true)
 	if err := cmp.Or(badLow, badHigh); err != nil {
 		return nil, s, failure(err)
 	}
-	c, ok := t.Open(key, effect.SortedSet)
+	c, ok := t.Open(key, of)
 	if !ok {
 		return nil, s, value.Of(value.WrongType)
 	}
@@ -121,7 +121,7 @@ func (t *Tx) openSpan(key []byte, by measure, low, high []byte) (c *Collection, 
 // onSpan returns the function of a command that counts a range, or removes it: key low high
 func onSpan(by measure, removes bool) function {
 	return func(t *Tx, args [][]byte) value.Value {
-		c, s, failed := t.openSpan(args[1], by, args[2], args[3])
+		c, s, failed := t.openSpan(args[1], effect.SortedSet, by, args[2], args[3])
 		if c == nil {
 			return failed
 		}
@@ -182,7 +182,7 @@ func zrange(form rangeForm) function {
 		if f.backward && f.by != byRank {
 			low, high = high, low
 		}
-		c, s, failed := t.openSpan(words[0], f.by, low, high)
+		c, s, failed := t.openSpan(words[0], effect.SortedSet, f.by, low, high)
 		s.backward = f.backward
 		switch {
 		case c == nil:

@@ -17,7 +17,6 @@ func init() {
 	defineOn(effect.SortedSet, "zrem", removeNamed)
 	define("zpopmin", zpop(false))
 	define("zpopmax", zpop(true))
-	define("zmpop", zmpop)
 
 	defineOn(effect.SortedSet, "zcard", length)
 	defineOn(effect.SortedSet, "zscore", zscore)
@@ -197,7 +196,7 @@ func zpop(backward bool) function {
 		if len(args) == 3 {
 			n, err := syntax.ParseInt(args[2])
 			if err != nil || n < 0 {
-				return value.ErrorOf("ERR value is out of range, must be positive")
+				return errNegativeCount
 			}
 			count, kind = n, value.Pairs
 		}
@@ -207,40 +206,4 @@ func zpop(backward bool) function {
 		}
 		return c.pop(count, backward, kind, showScored)
 	}
-}
-
-// ZMPOP numkeys key… MIN | MAX [COUNT n]
-func zmpop(t *Tx, args [][]byte) value.Value {
-	n, err := syntax.ParseInt(args[1])
-	if err != nil || n < 1 {
-		return value.ErrorOf("ERR numkeys should be greater than 0")
-	}
-	if n > int64(len(args)-3) {
-		return failure(syntax.ErrSyntax)
-	}
-	keys, end, options, count := args[2:2+n], args[2+n], args[3+n:], int64(1)
-	if !syntax.Is(end, "min") && !syntax.Is(end, "max") {
-		return failure(syntax.ErrSyntax)
-	}
-	if len(options) > 1 && syntax.Is(options[0], "count") {
-		count, err = syntax.ParseInt(options[1])
-		if err != nil || count < 1 {
-			return value.ErrorOf("ERR count should be greater than 0")
-		}
-		options = options[2:]
-	}
-	if len(options) > 0 {
-		return failure(syntax.ErrSyntax)
-	}
-	showNested := func(dst []byte, m Member) []byte { return value.WithBody(value.Array, showScored(nil, m)).Append(dst) }
-	for _, key := range keys {
-		c, ok := t.Open(key, effect.SortedSet)
-		if !ok {
-			return value.Of(value.WrongType)
-		}
-		if c.Len() > 0 {
-			return value.ArrayOf(t.shown(key), c.pop(count, syntax.Is(end, "max"), value.Array, showNested))
-		}
-	}
-	return value.Of(value.NilArray)
 }

@@ -24,7 +24,7 @@ func hiding(c *syntax.Command) function {
 		}
 		outer := t.prefix
 		t.prefix = nil
-		if keys.First <= keys.Last {
+		if keys.First <= keys.Last || keys.Last < 0 {
 			t.prefix = syntax.PrefixOf(args[keys.First])
 		}
 		reply := functions[c.Number].run(t, args)

@@ -45,9 +45,18 @@ const (
 	Set Kind = iota
 	Deleted
 	Expired
+
+	// From level 11, and only for a reader that asks for messages. The key is a channel.
+	Published
+	ShardPublished
 )
 
-func (k Kind) String() string { return [...]string{"set", "del", "expired"}[k] }
+// IsMessage reports whether a Change of kind k is a Published or a ShardPublished.
+func (k Kind) IsMessage() bool { return k >= Published }
+
+func (k Kind) String() string {
+	return [...]string{"set", "del", "expired", "published", "published"}[k]
+}
 
 // A Change is one encoded change to a key. After a Deleted or an Expired, the version is the one that the key had.
 //
@@ -78,7 +87,7 @@ func (c Change) Kind() Kind { return Kind(c[30]) }
 // Key returns the key.
 func (c Change) Key() []byte { return c[changeHeader:][:le.Uint16(c[28:])] }
 
-// Value returns the key's new value, if it has been set and is a string.
+// Value returns the key's new value, if it has been set and is a string. A message is in v too.
 func (c Change) Value() (v []byte, ok bool) {
 	return c[changeHeader+len(c.Key()):], c.Kind() == Set && effect.Type(c[31]) == effect.String
 }
@@ -91,7 +100,7 @@ func (s Changes) All() iter.Seq[Change] {
 	return func(yield func(Change) bool) {
 		for rest := s; len(rest) >= changeHeader; {
 			size := changeHeader + int(le.Uint32(rest[24:])) + int(le.Uint16(rest[28:]))
-			if size > len(rest) || Kind(rest[30]) > Expired || !yield(Change(rest[:size])) {
+			if size > len(rest) || Kind(rest[30]) > ShardPublished || !yield(Change(rest[:size])) {
 				return
 			}
 			rest = rest[size:]

@@ -1,4 +1,4 @@
-// Package feed keeps a group's latest changes to keys, for SCANV's readers to follow. Each replica fills its own
+// Package feed keeps a group's latest changes to keys, for SCANV's readers to follow, and its messages. Each replica fills its own
 // feed as it applies entries. No feed is in the log or in a snapshot, so replicas differ in how far back theirs go,
 // and in nothing else. One that has just started can get older changes from another.
 package feed
@@ -91,8 +91,12 @@ func (f *Feed) Record(at outcome.Position, what effect.Kind, key []byte, k kv.Ke
 		kind = Deleted
 	case effect.Expire:
 		kind = Expired
+	case effect.Publish:
+		kind = Published
+	case effect.ShardPublish:
+		kind = ShardPublished
 	}
-	if kind != Set || k.Type != effect.String {
+	if kind == Deleted || kind == Expired || k.Type != effect.String {
 		value = nil
 	}
 	tag, _ := cluster.Tag(key)
@@ -198,7 +202,7 @@ func (f *Feed) Read(buf []byte, p command.Page, size int) Page {
 	hash, left, searched := TagHash(p.Tag), max(p.Count, 1), 0
 	for _, b := range f.blocks[f.blockAfter(from):] {
 		for c := range b.changes.All() {
-			if !p.WholeGroup && c.TagHash() != hash || c.Start().Before(from) {
+			if !p.WholeGroup && c.TagHash() != hash || c.Kind().IsMessage() != p.Messages || c.Start().Before(from) {
 				continue
 			}
 			if tag, _ := cluster.Tag(c.Key()); !p.WholeGroup && !bytes.Equal(tag, p.Tag) {

@@ -47,6 +47,9 @@ func (g *group) setAside() {
 }
 
 func (g *group) saveStopped() (more bool) {
+	if why := g.halted.stopped; why != "" && why != OtherHistory && g.w.Disk.WantsSnapshot(g.id) {
+		g.w.Disk.Shelve(g.id)
+	}
 	if g.unsaved == nil {
 		return false
 	}

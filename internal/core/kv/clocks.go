@@ -11,6 +11,7 @@ type clocks struct {
 	stopwatch         int64 // in milliseconds
 	excess            int64 // of the last entry
 	retention         retention
+	lead              lead
 	level             cluster.Level // whose rules the last entry follows
 }
 
@@ -20,6 +21,7 @@ func (c *clocks) advance(at Stamp) (risen bool) {
 	if c.level.Old() || at.Level > c.level {
 		c.level = at.Level
 	}
+	c.lead.advance(c.time, max(c.time, at.Time), at.Lead)
 	c.time, c.excess = max(c.time, at.Time), at.Excess
 	c.stopwatch = max(c.stopwatch, at.Reading())
 	c.retention.advance(c.time, at.Retention)

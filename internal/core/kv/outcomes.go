@@ -30,6 +30,9 @@ func (t *outcomes) search(date int64) (int, bool) {
 	if t.latest < len(t.buckets) && t.buckets[t.latest].date == date {
 		return t.latest, true
 	}
+	if n := len(t.buckets); n == 0 || t.buckets[n-1].date < date { // each step of a search would miss the cache
+		return n, false
+	}
 	return slices.BinarySearchFunc(t.buckets, date, func(b *bucket, date int64) int { return cmp.Compare(b.date, date) })
 }
 

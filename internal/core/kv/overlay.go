@@ -100,7 +100,7 @@ func (o *Overlay) Applied(index uint64) {
 // Admit reports whether a write under id will be executed at this point, rather than be answered by
 // [State.Lookup]. If so, id has an outcome from now on.
 func (o *Overlay) Admit(id outcome.ID) bool {
-	if o.expired(id) || id.Time() < o.state.fence || id.AheadOf(o.time) {
+	if o.expired(id) || id.Time() < o.state.fence || o.Ahead(id) {
 		return false
 	}
 	if _, _, known := o.state.outcomes.find(id); known {
@@ -126,7 +126,7 @@ func (o *Overlay) Do(e *effect.Effect) {
 	}
 	var k Key
 	switch e.Kind {
-	case effect.TakeToken:
+	case effect.TakeToken, effect.Publish, effect.ShardPublish:
 		return
 	case effect.WatchAbsent:
 		o.young.watched += absentOverhead + len(e.Key)

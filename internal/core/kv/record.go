@@ -11,8 +11,8 @@ import (
 //	0        4        8          16          24
 //	| timer  | sizes  | version  | deadline  | key | value
 //
-// Sizes is len(value)<<11 | len(key). A deadline is in Unix milliseconds, or 0
-// for none. If there is one, timer is the record's place among the timers.
+// Sizes is len(value)<<11 | len(key). A deadline is a reading of the group's stopwatch in
+// milliseconds, or 0 for none. If there is one, timer is the record's place among the timers.
 // The top byte of version is the key's type.
 type record []byte
 

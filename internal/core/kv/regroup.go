@@ -105,6 +105,15 @@ func (s *State) liveRecords(yield func(record) bool) {
 	}
 }
 
+// Names yields every key that a client can see, in no order. Each is good until the next change.
+func (s *State) Names(yield func([]byte) bool) {
+	for rec := range s.liveRecords {
+		if !rec.keyType().Hidden() && !yield(rec.key()) {
+			return
+		}
+	}
+}
+
 func (s *State) takeVersion() uint64 {
 	s.keys.version++
 	return s.keys.version

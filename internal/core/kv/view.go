@@ -141,7 +141,7 @@ func (s *State) LastCreation(key []byte) (bucket int, version uint64) {
 func (s *State) AbsentSince(key []byte) uint64 { return s.keys.absent.keys[string(key)].since }
 
 // ReopenedVersion implements [View].
-func (s *State) ReopenedVersion() uint64 { return uint64(max(s.fence-maxLead, 0)) * 1000 }
+func (s *State) ReopenedVersion() uint64 { return uint64(s.reopened) * 1000 }
 
 // LargeResponses implements [View].
 func (s *State) LargeResponses() int { return s.responses.largeBytes + s.briefResponses.largeBytes }

@@ -28,6 +28,8 @@ func (s *State) Do(e *effect.Effect) {
 	case effect.TakeToken:
 		s.keys.version++
 		return
+	case effect.Publish, effect.ShardPublish:
+		return
 	case effect.WatchAbsent:
 		s.keys.absent.add(absentWatch{key: string(e.Key), token: s.keys.version, time: s.time}, s.keys.version)
 		return

@@ -12,10 +12,10 @@ func addToLibraries() {
 		"math": library(builtins{
 			"deg":   unary(func(x float64) float64 { return x / radiansPerDegree }, 0),
 			"rad":   unary(func(x float64) float64 { return x * radiansPerDegree }, 0),
-			"ldexp": func(a arguments) []any { return results(math.Ldexp(a.number(0), int(int32(a.integer(1))))) },
+			"ldexp": func(a arguments) []any { return a.results(math.Ldexp(a.number(0), int(int32(a.integer(1))))) },
 			"frexp": func(a arguments) []any {
 				fraction, exponent := math.Frexp(a.number(0))
-				return results(fraction, float64(exponent))
+				return a.results(fraction, float64(exponent))
 			},
 		}),
 	} {
@@ -26,8 +26,8 @@ func addToLibraries() {
 func forEach(a arguments) []any {
 	tb := a.table(0)
 	for key, v := a.next(tb, nil); key != nil; key, v = a.next(tb, key) {
-		if result := first(a.call(a.at(1), results(key, v))); result != nil {
-			return results(result)
+		if result := a.callForOne(a.at(1), key, v); result != nil {
+			return a.results(result)
 		}
 	}
 	return nil
@@ -37,8 +37,8 @@ func forEachInOrder(a arguments) []any {
 	tb := a.table(0)
 	for i := range len(tb.array) {
 		key := float64(i + 1)
-		if result := first(a.call(a.at(1), results(key, a.rawGet(tb, key)))); result != nil {
-			return results(result)
+		if result := a.callForOne(a.at(1), key, a.rawGet(tb, key)); result != nil {
+			return a.results(result)
 		}
 	}
 	return nil

@@ -44,17 +44,15 @@ func library(functions builtins, constants ...entry) *table {
 	return tb
 }
 
-func results(values ...any) []any { return values }
-
 var baseFunctions = builtins{
-	"type":     func(a arguments) []any { return results(typeName(a.at(0))) },
-	"tostring": func(a arguments) []any { return results(a.show(a.at(0))) },
+	"type":     func(a arguments) []any { return a.results(typeName(a.at(0))) },
+	"tostring": func(a arguments) []any { return a.results(a.show(a.at(0))) },
 	"tonumber": toNumber,
-	"next":     func(a arguments) []any { return results(a.next(a.table(0), a.at(1))) },
-	"pairs":    func(a arguments) []any { return results(nextPair, a.table(0), nil) },
-	"ipairs":   func(a arguments) []any { return results(nextInOrder, a.table(0), 0.0) },
-	"rawequal": func(a arguments) []any { return results(a.rawEqual(a.at(0), a.at(1))) },
-	"rawget":   func(a arguments) []any { return results(a.rawGet(a.table(0), a.at(1))) },
+	"next":     func(a arguments) []any { return a.results(a.next(a.table(0), a.at(1))) },
+	"pairs":    func(a arguments) []any { return a.results(nextPair, a.table(0), nil) },
+	"ipairs":   func(a arguments) []any { return a.results(nextInOrder, a.table(0), 0.0) },
+	"rawequal": func(a arguments) []any { return a.results(a.rawEqual(a.at(0), a.at(1))) },
+	"rawget":   func(a arguments) []any { return a.results(a.rawGet(a.table(0), a.at(1))) },
 	"rawset": func(a arguments) []any {
 		a.rawSet(a.table(0), a.at(1), a.at(2))
 		return a.values[:1]
@@ -64,12 +62,12 @@ var baseFunctions = builtins{
 			a.bad(0, "a script cannot have the metatable of strings")
 		}
 		if shown := metamethod(a.at(0), "__metatable"); shown != nil && !a.unrevised {
-			return results(shown)
+			return a.results(shown)
 		}
 		if tb, ok := a.at(0).(*table); ok && tb.meta != nil {
-			return results(tb.meta)
+			return a.results(tb.meta)
 		}
-		return results(nil)
+		return a.results(nil)
 	},
 	"setmetatable": func(a arguments) []any {
 		tb := a.table(0)
@@ -80,7 +78,7 @@ var baseFunctions = builtins{
 			a.fail("cannot change a protected metatable")
 		}
 		tb.meta = meta
-		return results(tb)
+		return a.results(tb)
 	},
 	"select": selectArguments,
 	"unpack": unpack,
@@ -100,22 +98,22 @@ var baseFunctions = builtins{
 			return a.succeeded(values)
 		}
 		if tb, ok := caught.value.(*table); ok && tb.get("err") != nil { // as Redis does
-			return results(false, tb.get("err"))
+			return a.results(false, tb.get("err"))
 		}
-		return results(false, caught.value)
+		return a.results(false, caught.value)
 	},
 	"xpcall": func(a arguments) []any {
 		values, caught := a.protect(a.at(0), nil)
 		if caught == nil {
 			return a.succeeded(values)
 		}
-		return results(false, first(a.call(a.at(1), results(caught.value))))
+		return a.results(false, a.callForOne(a.at(1), caught.value))
 	},
 }
 
 func (t *thread) succeeded(values []any) []any {
 	t.step(len(values))
-	return append(results(true), values...)
+	return t.join([]any{true}, values)
 }
 
 func raise(a arguments) []any {
@@ -129,7 +127,7 @@ func raise(a arguments) []any {
 // show is tostring.
 func (t *thread) show(v any) any {
 	if handler := metamethod(v, "__tostring"); handler != nil {
-		return first(t.call(handler, results(v)))
+		return t.callForOne(handler, v)
 	}
 	if s, ok := t.toString(v); ok {
 		return s
@@ -144,9 +142,9 @@ func toNumber(a arguments) []any {
 	base := a.integerOr(1, 10)
 	if base == 10 {
 		if n, ok := a.toNumber(a.at(0)); ok {
-			return results(n)
+			return a.results(a.box(n))
 		}
-		return results(nil)
+		return a.results(nil)
 	}
 	if base < 2 || base > 36 {
 		a.bad(1, "base out of range")
@@ -154,7 +152,7 @@ func toNumber(a arguments) []any {
 	s := a.string(0)
 	a.step(numberSteps + len(s))
 	if !a.unrevised {
-		return results(parseUnsigned(s, base))
+		return a.results(parseUnsigned(s, base))
 	}
 	s = strings.Trim(s, spaces)
 	if base == 16 {
@@ -162,9 +160,9 @@ func toNumber(a arguments) []any {
 	}
 	n, err := strconv.ParseUint(s, base, 64)
 	if err != nil {
-		return results(nil)
+		return a.results(nil)
 	}
-	return results(float64(n))
+	return a.results(float64(n))
 }
 
 // parseUnsigned is C's strtoul, or nil unless that takes all of s.
@@ -188,16 +186,16 @@ func parseUnsigned(s string, base int) any {
 }
 
 func ipairsNext(a arguments) []any {
-	key := any(a.number(1) + 1)
+	key := a.box(a.number(1) + 1)
 	if v := a.rawGet(a.table(0), key); v != nil {
-		return results(key, v)
+		return a.results(key, v)
 	}
 	return nil
 }
 
 func selectArguments(a arguments) []any {
 	if a.at(0) == "#" {
-		return results(float64(len(a.values) - 1))
+		return a.results(float64(len(a.values) - 1))
 	}
 	i := a.integer(0)
 	if i < 0 {
@@ -215,7 +213,7 @@ func unpack(a arguments) []any {
 	if to-from >= maxResults {
 		a.fail("too many results to unpack")
 	}
-	values := make([]any, max(to-from+1, 0))
+	values := a.take(max(to-from+1, 0))
 	for i := range values {
 		values[i] = a.rawGet(tb, float64(from+i))
 	}

@@ -1,5 +1,7 @@
 package lua
 
+import "time"
+
 // The limits of one write. The scripts of a transaction share them.
 const (
 	MaxSteps   = 500_000  // a step is about one operator, or 64 bytes of text
@@ -38,18 +40,26 @@ const (
 )
 
 const (
-	longSteps   = 50_000 // take about a millisecond
-	reportSteps = 10_000 // between two calls of [Budget.OnLong]
+	longSteps  = 50_000 // take up to a few milliseconds
+	checkSteps = 10_000 // between two looks at whether the work is long
 )
+
+// A Pacer limits the time that long scripts take. No reply that is used depends on it.
+type Pacer interface {
+	// MayGoOn is asked again and again once the work is long. If it says no, the script is stopped. Another replica would go on, so that reply must not be used.
+	MayGoOn() bool
+
+	ScriptClock() time.Duration
+	// NoteLongScript is told of each script that ends with the work long: when it began, by ScriptClock, and its steps.
+	NoteLongScript(began time.Duration, steps int)
+}
 
 // A Budget counts what the scripts of one write have used. The zero value is a whole budget.
 type Budget struct {
-	// OnLong, unless it is nil, is called again and again once the work is long, with the steps that it has not been told of.
-	// If it returns false the script is stopped. Another replica would go on, so that reply must not be used.
-	OnLong func(steps int) (goOn bool)
+	Pacer Pacer // or nil
 
 	steps, memory, written int
-	checkAt, reported      int // steps
+	checkAt                int // steps
 
 	exceeded string              // says which limit, once one is
 	metLimit bool                // a script has, of those that pcall can catch
@@ -67,7 +77,7 @@ func (b *Budget) Reset() {
 		programs = nil
 	}
 	clear(programs)
-	*b = Budget{OnLong: b.OnLong, programs: programs}
+	*b = Budget{Pacer: b.Pacer, programs: programs}
 }
 
 // Steps returns how many have been charged, which is the same on every replica.
@@ -99,12 +109,16 @@ func (b *Budget) check() {
 	if b.steps > MaxSteps {
 		b.stop("it took over 500,000 steps")
 	}
-	b.checkAt = min(b.steps+reportSteps, MaxSteps)
-	if b.Long() && b.OnLong != nil {
-		if !b.OnLong(b.Work() - b.reported) {
-			b.stop("it has to wait")
-		}
-		b.reported = b.Work()
+	b.checkAt = min(b.steps+checkSteps, MaxSteps)
+	if b.Long() && b.Pacer != nil && !b.Pacer.MayGoOn() {
+		b.stop("it has to wait")
+	}
+}
+
+// tellPacer is called after a script that began at that time, and with so much work done.
+func (b *Budget) tellPacer(began time.Duration, before int) {
+	if b.Long() {
+		b.Pacer.NoteLongScript(began, b.Work()-before)
 	}
 }
 

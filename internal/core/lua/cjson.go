@@ -13,7 +13,7 @@ import (
 func encodeJSON(a arguments) []any {
 	e := encoder{a.thread, buffer{budget: a.Budget}}
 	e.value(a.at(0), 0)
-	return results(e.out.String())
+	return a.results(e.out.String())
 }
 
 type encoder struct {
@@ -126,7 +126,7 @@ func decodeJSON(a arguments) []any {
 	v := d.value(0)
 	d.skipSpace()
 	d.require(d.rest == "", "the end")
-	return results(v)
+	return a.results(v)
 }
 
 type decoder struct {

@@ -100,7 +100,7 @@ func (c *compiler) resolve(at ast.PositionHolder, name string) (local *variable,
 	local, upvalue = c.outer.resolve(at, name)
 	switch {
 	case local != nil:
-		local.captured = true
+		local.capture()
 	case upvalue < 0:
 		return nil, -1
 	}
@@ -160,6 +160,9 @@ func (c *compiler) identifier(e *ast.IdentExpr) expression {
 		return constant(globals[name])
 	}
 	return func(f *frame) any {
+		if name == "cmsgpack" && f.withStruct {
+			return msgpackLibrary
+		}
 		if name == "struct" && f.withStruct {
 			return structLibrary
 		}
@@ -170,7 +173,7 @@ func (c *compiler) identifier(e *ast.IdentExpr) expression {
 
 // A target is the left side of an assignment. Only one in a table has an object and a key.
 type target struct {
-	object, key operand
+	object, key *operand
 	local       *variable // that it is, or nil
 	set         func(f *frame, object, key, value any)
 }
@@ -186,7 +189,7 @@ func (c *compiler) target(e ast.Expr) target {
 	}
 	c.nodes++
 	name := e.(*ast.IdentExpr).Value
-	to := target{object: operand{read: constant(nil)}, key: operand{read: constant(nil)}}
+	to := target{object: &operand{read: constant(nil), slot: -1}, key: &operand{read: constant(nil), slot: -1}}
 	switch v, upvalue := c.resolve(e, name); {
 	case v != nil:
 		to.local = v

@@ -32,28 +32,25 @@ func (c *compiler) expression(e ast.Expr) expression {
 	case *ast.TableExpr:
 		return c.constructor(e)
 	case *ast.AttrGetExpr:
-		both := c.operands(e.Object, e.Key)
-		return func(f *frame) any { return f.index(both.of(f)) }
+		return c.indexing(e)
 	case *ast.LogicalOpExpr:
-		a, b, decisive := c.expression(e.Lhs), c.expression(e.Rhs), e.Operator == "or"
+		a, b, decisive := c.operand(e.Lhs), c.operand(e.Rhs), e.Operator == "or"
 		return func(f *frame) any {
-			if v := a(f); truth(v) == decisive {
+			if v := a.value(f); truth(v) == decisive {
 				return v
 			}
-			return b(f)
+			return b.value(f)
 		}
 	case *ast.RelationalOpExpr:
-		return comparison(e.Operator, c.operands(e.Lhs, e.Rhs))
+		return c.comparison(e)
 	case *ast.StringConcatOpExpr:
-		a, b := c.expression(e.Lhs), c.expression(e.Rhs)
-		return func(f *frame) any { return f.concat(a(f), b(f)) }
-	case *ast.ArithmeticOpExpr:
-		both, op := c.operands(e.Lhs, e.Rhs), operators[e.Operator]
-		c.nodes += op.steps
+		left, right := c.operand(e.Lhs), c.operand(e.Rhs)
 		return func(f *frame) any {
-			a, b := both.of(f)
-			return f.arithmetic(&op, a, b)
+			a := left.value(f)
+			return f.concat(a, right.value(f))
 		}
+	case *ast.ArithmeticOpExpr:
+		return c.arithmetic(e)
 	case *ast.UnaryMinusOpExpr:
 		a := c.expression(e.Expr)
 		return func(f *frame) any {
@@ -68,7 +65,12 @@ func (c *compiler) expression(e ast.Expr) expression {
 		return func(f *frame) any { return f.length(a(f)) }
 	}
 	values := c.several(e)
-	return func(f *frame) any { return first(values(f)) }
+	return func(f *frame) any {
+		top := f.top
+		v := first(values(f))
+		f.top = top
+		return v
+	}
 }
 
 func (c *compiler) number(e *ast.NumberExpr) expression {
@@ -81,58 +83,6 @@ func (c *compiler) number(e *ast.NumberExpr) expression {
 		refuse(e, "malformed number")
 	}
 	return constant(n)
-}
-
-// An operand is an expression whose value is used only after others have run. If it is a
-// local variable, Lua uses the variable itself, and not a copy.
-type operand struct {
-	read  expression
-	local *variable // or nil
-}
-
-func (c *compiler) operand(e ast.Expr) operand {
-	o := operand{read: c.expression(e)}
-	if name, ok := e.(*ast.IdentExpr); ok {
-		o.local, _ = c.resolve(e, name.Value)
-	}
-	return o
-}
-
-// now returns the value to use, given the one that was read. A call may have set the variable since.
-func (o operand) now(f *frame, read any) any {
-	if o.local != nil && o.local.captured && !f.unrevised {
-		return o.read(f)
-	}
-	return read
-}
-
-type operands struct {
-	a operand
-	b expression
-}
-
-func (c *compiler) operands(a, b ast.Expr) *operands { return &operands{c.operand(a), c.expression(b)} }
-
-func (o *operands) of(f *frame) (a, b any) {
-	a, b = o.a.read(f), o.b(f)
-	return o.a.now(f, a), b
-}
-
-func comparison(operator string, both *operands) expression {
-	switch operator {
-	case "==":
-		return func(f *frame) any { return f.equal(both.of(f)) }
-	case "~=":
-		return func(f *frame) any { return !f.equal(both.of(f)) }
-	}
-	orEqual, reversed := len(operator) == 2, operator[0] == '>'
-	return func(f *frame) any {
-		a, b := both.of(f)
-		if reversed {
-			a, b = b, a
-		}
-		return f.less(a, b, orEqual)
-	}
 }
 
 // givesSeveral reports whether e gives all of its values, if it is the last of a list.
@@ -162,21 +112,24 @@ func (c *compiler) list(exprs []ast.Expr) list {
 	if n := len(exprs); n > 0 && givesSeveral(exprs[n-1]) {
 		exprs, rest = exprs[:n-1], c.several(exprs[n-1])
 	}
-	singles := make([]expression, len(exprs))
+	singles := make([]*operand, len(exprs))
 	for i, e := range exprs {
-		singles[i] = c.expression(e)
+		singles[i] = c.operand(e)
 	}
 	return func(f *frame) []any {
-		values := make([]any, len(singles))
+		values := f.take(len(singles))
 		for i, e := range singles {
-			values[i] = e(f)
+			values[i] = e.value(f)
 		}
 		if rest == nil {
 			return values
 		}
 		more := rest(f)
 		f.step(len(more))
-		return append(values, more...)
+		if len(values) == 0 {
+			return more
+		}
+		return f.join(values, more)
 	}
 }
 
@@ -192,14 +145,14 @@ func (c *compiler) call(e *ast.FuncCallExpr) list {
 	return func(f *frame) []any {
 		self := receiver(f)
 		method := f.index(self, name)
-		return f.call(method, append([]any{self}, args(f)...))
+		return f.call(method, f.join([]any{self}, args(f)))
 	}
 }
 
 func (c *compiler) constructor(e *ast.TableExpr) expression {
 	type field struct {
-		pair  *operands  // a key and its value
-		value expression // or else the next of the array
+		key   *operand // nil for the next of the array
+		value *operand
 	}
 	var (
 		fields []field
@@ -209,26 +162,26 @@ func (c *compiler) constructor(e *ast.TableExpr) expression {
 	for i, given := range e.Fields {
 		switch {
 		case given.Key != nil:
-			fields = append(fields, field{pair: c.operands(given.Key, given.Value)})
+			fields = append(fields, field{c.operand(given.Key), c.operand(given.Value)})
 		case i == len(e.Fields)-1 && givesSeveral(given.Value):
 			ascend := c.descend(e)
 			rest = c.several(given.Value)
 			ascend()
 		default:
-			fields = append(fields, field{value: c.expression(given.Value)})
+			fields = append(fields, field{value: c.operand(given.Value)})
 			listed++
 		}
 	}
 	c.nodes += callSteps
 	return func(f *frame) any {
-		tb := f.newTable(listed)
-		var keyed []entry
+		tb, top := f.newTable(listed), f.top
+		keyed := f.take(2 * (len(fields) - listed))[:0] // each key, and then its value
 		for _, field := range fields {
-			if field.pair == nil {
-				tb.array = append(tb.array, field.value(f))
+			if field.key == nil {
+				tb.array = append(tb.array, field.value.value(f))
 			} else {
-				key, value := field.pair.of(f)
-				keyed = append(keyed, entry{key, value})
+				key, value := field.key.value(f), field.value.value(f)
+				keyed = append(keyed, field.key.now(f, key), value)
 			}
 		}
 		more := rest(f)
@@ -236,11 +189,13 @@ func (c *compiler) constructor(e *ast.TableExpr) expression {
 		tb.array = append(tb.array, more...)
 		length := len(tb.array)
 		tb.trim()
-		for _, e := range keyed {
-			if i := position(e.key); i == 0 || i > length {
-				f.rawSet(tb, e.key, e.value)
+		tb.entries = make([]entry, 0, min(len(keyed)/2, fewEntries))
+		for ; len(keyed) > 0; keyed = keyed[2:] {
+			if i := position(keyed[0]); i == 0 || i > length {
+				f.rawSet(tb, keyed[0], keyed[1])
 			}
 		}
+		f.top = top
 		return tb
 	}
 }

@@ -15,7 +15,7 @@ type cell struct{ value any }
 type code struct {
 	parameters []*variable
 	slots      int
-	body       statement
+	body       block
 }
 
 // A frame is the state of one call of a function that is not builtin.
@@ -24,7 +24,7 @@ type frame struct {
 	slots    []any // a captured variable's holds its *cell
 	upvalues []*cell
 	varargs  []any
-	results  []any
+	returned []any
 }
 
 // A variable is a local one. Whether it is captured is known once its scope is compiled.
@@ -32,15 +32,28 @@ type variable struct {
 	name     string
 	slot     int
 	captured bool
+	operands []*operand // that read it from its slot
+}
+
+// capture moves v into a cell.
+func (v *variable) capture() {
+	for _, o := range v.operands {
+		o.slot = -1
+	}
+	v.captured, v.operands = true, nil
 }
 
 // declare makes a new instance of v.
 func (f *frame) declare(v *variable, value any) {
 	if v.captured {
-		f.allocate(2 * valueSize)
-		value = &cell{value}
+		value = f.newCell(value)
 	}
 	f.slots[v.slot] = value
+}
+
+func (t *thread) newCell(value any) *cell {
+	t.allocate(2 * valueSize)
+	return &cell{value}
 }
 
 func (f *frame) declareAll(variables []*variable, values []any) {
@@ -58,7 +71,7 @@ func (t *thread) call(callee any, args []any) (results []any) {
 		if !ok {
 			t.fail("attempt to call a %s value", typeName(callee))
 		}
-		args = append([]any{callee}, args...)
+		args = t.join([]any{callee}, args)
 	}
 	t.step(callSteps + len(args))
 	if t.depth == maxDepth {
@@ -74,14 +87,26 @@ func (t *thread) call(callee any, args []any) (results []any) {
 	return results
 }
 
+// callForOne returns a call's first result.
+func (t *thread) callForOne(callee any, args ...any) any {
+	top := t.top
+	result := first(t.call(callee, t.results(args...)))
+	t.top = top
+	return result
+}
+
 func (t *thread) enter(fn *function, args []any) []any {
 	c, line := fn.code, t.line
 	t.step(callSteps + c.slots/2)
-	f := &frame{thread: t, slots: make([]any, c.slots), upvalues: fn.upvalues, varargs: args[min(len(args), len(c.parameters)):]}
+	for len(t.frames) < t.depth {
+		t.frames = append(t.frames, &frame{thread: t})
+	}
+	f := t.frames[t.depth-1]
+	f.slots, f.upvalues, f.varargs, f.returned = t.take(c.slots), fn.upvalues, args[min(len(args), len(c.parameters)):], nil
 	f.declareAll(c.parameters, args)
-	c.body(f)
+	c.body.run(f)
 	t.line = line
-	return f.results
+	return f.returned
 }
 
 // protect calls a value, and returns what it has raised, if it has.

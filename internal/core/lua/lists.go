@@ -3,7 +3,7 @@ package lua
 import "slices"
 
 var tableFunctions = builtins{
-	"getn":   func(a arguments) []any { return results(a.length(a.table(0))) },
+	"getn":   func(a arguments) []any { return a.results(a.length(a.table(0))) },
 	"insert": insert,
 	"remove": func(a arguments) []any {
 		tb := a.table(0)
@@ -16,7 +16,7 @@ var tableFunctions = builtins{
 		removed := tb.array[at-1]
 		tb.array = slices.Delete(tb.array, at-1, at)
 		tb.trim()
-		return results(removed)
+		return a.results(removed)
 	},
 	"maxn": func(a arguments) []any {
 		tb, most := a.table(0), 0.0
@@ -24,7 +24,7 @@ var tableFunctions = builtins{
 			n, _ := key.(float64)
 			most = max(most, n)
 		}
-		return results(most)
+		return a.results(most)
 	},
 	"concat": join,
 	"sort":   sortTable,
@@ -35,7 +35,7 @@ func insert(a arguments) []any {
 	n := len(tb.array)
 	switch len(a.values) {
 	case 2:
-		a.rawSet(tb, float64(n+1), a.at(1))
+		a.rawSet(tb, a.box(float64(n+1)), a.at(1))
 	case 3:
 		at := a.integer(1)
 		if at < 1 && !a.unrevised { // Lua would move every key from there up
@@ -43,7 +43,7 @@ func insert(a arguments) []any {
 		}
 		if at >= 1 && at <= n {
 			a.scan((n - at) * 2 * valueSize)
-			a.rawSet(tb, float64(n+1), tb.array[n-1])
+			a.rawSet(tb, a.box(float64(n+1)), tb.array[n-1])
 			copy(tb.array[at:n], tb.array[at-1:])
 		}
 		a.rawSet(tb, float64(at), a.at(2))
@@ -68,7 +68,7 @@ func join(a arguments) []any {
 			out.add(separator)
 		}
 	}
-	return results(out.String())
+	return a.results(out.String())
 }
 
 // sortTable is a merge sort of our own, since a script can see the order of comparisons, and Go's may change.
@@ -78,7 +78,7 @@ func sortTable(a arguments) []any {
 		if order == nil {
 			return a.less(x, y, false)
 		}
-		return truth(first(a.call(order, results(x, y))))
+		return truth(a.callForOne(order, x, y))
 	}
 	n := len(tb.array)
 	a.allocate(2 * n * valueSize)
@@ -99,7 +99,7 @@ func sortTable(a arguments) []any {
 		from, to = to, from
 	}
 	for i, v := range from {
-		a.rawSet(tb, float64(i+1), v)
+		a.rawSet(tb, a.box(float64(i+1)), v)
 	}
 	return nil
 }

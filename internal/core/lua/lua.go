@@ -9,6 +9,20 @@
 //  4. A run shares nothing with another but its compiled code and the libraries, and can change neither.
 //
 // Every replica may run a script, so all of this, with each cost and message, belongs to the log's format.
+//
+// # Differences from Redis's Lua
+//
+//   - A script cannot create globals. There is no _G, arg, loadstring, coroutines, trigonometry or #!lua line.
+//     There is no RESP3, so no reply such as {double=…} or {map=…}.
+//   - These are errors: a zero byte in a pattern, in %c, or in a %s of under 100 bytes; a form feed; a comment that begins
+//     --[= and is no long one; nan, inf or hexadecimal in JSON; getmetatable of a string; table.insert at a position below 1.
+//   - pairs and cjson.encode go in the order in which keys were set, and table.sort keeps the order of equal elements.
+//   - The length of a table with holes may be another of its borders. A statement may see a local variable from
+//     before or after one of its calls has changed it. Lua leaves both open.
+//   - tostring shows no address, the texts of errors differ, and a command gets -0 as 0.
+//   - math.random differs from call to call, and is not fit for secrets. math.exp, log, log10 and ^ may differ in the last bit.
+//   - Tail calls count towards the depth. In "local f = function", as in "local function f", f inside the body is the function itself.
+//   - Two semicolons in a row are accepted, and so is a call whose opening parenthesis begins a line.
 package lua
 
 import (
@@ -37,13 +51,14 @@ type Script struct {
 
 	// Unrevised keeps the differences from Redis that scripts had below level 10, since a log may hold such a script.
 	Unrevised bool
-	// WithStruct gives it the library struct, which scripts have from level 11.
+	// WithStruct gives it the libraries struct and cmsgpack, which scripts have from level 11.
 	WithStruct bool
 }
 
 // A thread is the state of one run.
 type thread struct {
 	*Budget
+	scratch
 	host       Host
 	keys, args *table
 	random     uint64
@@ -57,7 +72,12 @@ type thread struct {
 
 // Run runs s, and returns its reply or an error. The caller must drop the effects of a script that fails.
 func Run(s Script, host Host, budget *Budget) (reply value.Value) {
-	t := &thread{Budget: budget, host: host, random: s.Seed, unrevised: s.Unrevised, withStruct: s.WithStruct}
+	if p := budget.Pacer; p != nil {
+		defer budget.tellPacer(p.ScriptClock(), budget.Work())
+	}
+	t := threads.Get().(*thread)
+	defer t.release()
+	t.Budget, t.host, t.random, t.unrevised, t.withStruct = budget, host, s.Seed, s.Unrevised, s.WithStruct
 	defer func() {
 		if cause := recover(); cause != nil {
 			reply = t.failure(cause)
@@ -69,7 +89,7 @@ func Run(s Script, host Host, budget *Budget) (reply value.Value) {
 		return errorReply(p.err.Error())
 	}
 	t.keys, t.args = t.listOf(s.Keys), t.listOf(s.Args)
-	return t.reply(first(t.call(&function{code: p.main}, nil)), 0)
+	return t.reply(t.callForOne(&function{code: p.main}), 0)
 }
 
 // A thrown is the panic that carries a Lua error.

@@ -80,7 +80,7 @@ func power(x, y float64) float64 {
 func unary(f func(float64) float64, steps int) func(arguments) []any {
 	return func(a arguments) []any {
 		a.step(steps)
-		return results(f(a.number(0)))
+		return a.results(a.box(f(a.number(0))))
 	}
 }
 
@@ -92,7 +92,7 @@ func extreme(better func(n, best float64) bool) func(arguments) []any {
 				best = n
 			}
 		}
-		return results(best)
+		return a.results(a.box(best))
 	}
 }
 
@@ -115,11 +115,11 @@ var mathFunctions = builtins{
 		if math.IsInf(whole, 0) && !a.unrevised {
 			fraction = math.Copysign(0, whole)
 		}
-		return results(whole, fraction)
+		return a.results(whole, fraction)
 	},
 	"pow": func(a arguments) []any {
 		a.step(seriesSteps)
-		return results(a.raiseTo(a.number(0), a.number(1)))
+		return a.results(a.raiseTo(a.number(0), a.number(1)))
 	},
 	"random": random,
 	"randomseed": func(a arguments) []any {
@@ -133,7 +133,7 @@ func remainder(a arguments) []any {
 	_, high := math.Frexp(x)
 	_, low := math.Frexp(y)
 	a.step(max(high-low, 0))
-	return results(math.Mod(x, y))
+	return a.results(math.Mod(x, y))
 }
 
 // random is SplitMix64.
@@ -143,7 +143,7 @@ func random(a arguments) []any {
 	z = (z ^ z>>27) * 0x94d049bb133111eb
 	z ^= z >> 31
 	if len(a.values) == 0 {
-		return results(float64(z>>11) / (1 << 53))
+		return a.results(float64(z>>11) / (1 << 53))
 	}
 	low, high := 1, a.integer(0)
 	if len(a.values) > 1 {
@@ -152,7 +152,7 @@ func random(a arguments) []any {
 	if low > high {
 		a.bad(0, "interval is empty")
 	}
-	return results(float64(low + int(z%uint64(high-low+1))))
+	return a.results(float64(low + int(z%uint64(high-low+1))))
 }
 
 func (a arguments) word(i int) uint32 {
@@ -163,7 +163,7 @@ func (a arguments) word(i int) uint32 {
 	return uint32(math.Float64bits(n + (1<<52 + 1<<51))) // as Redis's library does
 }
 
-func signed(word uint32) []any { return results(float64(int32(word))) }
+func (a arguments) signed(word uint32) []any { return a.results(a.box(float64(int32(word)))) }
 
 func fold(f func(x, y uint32) uint32) func(arguments) []any {
 	return func(a arguments) []any {
@@ -171,14 +171,14 @@ func fold(f func(x, y uint32) uint32) func(arguments) []any {
 		for i := 1; i < len(a.values); i++ {
 			word = f(word, a.word(i))
 		}
-		return signed(word)
+		return a.signed(word)
 	}
 }
 
 var bitFunctions = builtins{
-	"tobit":   func(a arguments) []any { return signed(a.word(0)) },
-	"bnot":    func(a arguments) []any { return signed(^a.word(0)) },
-	"bswap":   func(a arguments) []any { return signed(bits.ReverseBytes32(a.word(0))) },
+	"tobit":   func(a arguments) []any { return a.signed(a.word(0)) },
+	"bnot":    func(a arguments) []any { return a.signed(^a.word(0)) },
+	"bswap":   func(a arguments) []any { return a.signed(bits.ReverseBytes32(a.word(0))) },
 	"band":    fold(func(x, y uint32) uint32 { return x & y }),
 	"bor":     fold(func(x, y uint32) uint32 { return x | y }),
 	"bxor":    fold(func(x, y uint32) uint32 { return x ^ y }),
@@ -193,6 +193,6 @@ var bitFunctions = builtins{
 		if digits < 0 {
 			digits, format = -digits, "%08X"
 		}
-		return results(fmt.Sprintf(format, a.word(0))[8-min(digits, 8):])
+		return a.results(fmt.Sprintf(format, a.word(0))[8-min(digits, 8):])
 	},
 }

@@ -130,7 +130,7 @@ func (t *thread) handle(event, verb string, a, b, culprit any) any {
 	if handler == nil {
 		t.fail("attempt to %s a %s value", verb, typeName(culprit))
 	}
-	return first(t.call(handler, []any{a, b}))
+	return t.callForOne(handler, a, b)
 }
 
 // An operator is one of arithmetic.
@@ -158,7 +158,7 @@ func (t *thread) arithmetic(op *operator, a, b any) any {
 		if y, ok := t.toNumber(b); ok && op.apply == nil {
 			return t.raiseTo(x, y)
 		} else if ok {
-			return op.apply(x, y)
+			return t.box(op.apply(x, y))
 		}
 		culprit = b
 	}
@@ -180,6 +180,10 @@ func (t *thread) concat(a, b any) any {
 }
 
 func (t *thread) rawEqual(a, b any) bool {
+	if x, ok := a.(float64); ok {
+		y, ok := b.(float64)
+		return ok && x == y
+	}
 	x, _ := a.(string)
 	if y, _ := b.(string); len(x) == len(y) {
 		t.scan(len(x))
@@ -192,7 +196,7 @@ func (t *thread) equal(a, b any) bool {
 		return true
 	}
 	handler, ok := metamethod(a, "__eq").(*function)
-	return ok && metamethod(b, "__eq") == handler && truth(first(t.call(handler, []any{a, b})))
+	return ok && metamethod(b, "__eq") == handler && truth(t.callForOne(handler, a, b))
 }
 
 // less is a < b, or a <= b.
@@ -223,15 +227,15 @@ func (t *thread) less(a, b any, orEqual bool) bool {
 	if handler == nil {
 		t.fail("attempt to compare %s with %s", typeName(a), typeName(b))
 	}
-	return truth(first(t.call(handler, []any{a, b})))
+	return truth(t.callForOne(handler, a, b))
 }
 
 func (t *thread) length(v any) any {
 	switch v := v.(type) {
 	case string:
-		return float64(len(v))
+		return t.box(float64(len(v)))
 	case *table:
-		return float64(len(v.array))
+		return t.box(float64(len(v.array)))
 	}
 	t.fail("attempt to get length of a %s value", typeName(v))
 	return nil

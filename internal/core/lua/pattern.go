@@ -66,7 +66,7 @@ func (m *matcher) captured() (values []any) {
 func (m *matcher) capturedOrWhole(start, end int) []any {
 	if len(m.spans) == 0 {
 		m.step(callSteps)
-		return results(m.subject[start:end])
+		return m.results(m.subject[start:end])
 	}
 	return m.captured()
 }

@@ -22,24 +22,24 @@ var redisFunctions = builtins{
 		if reply.Failed() {
 			panic(thrown{a.fromReply(reply)})
 		}
-		return results(a.fromReply(reply))
+		return a.results(a.fromReply(reply))
 	},
-	"pcall":        func(a arguments) []any { return results(a.fromReply(a.command())) },
-	"status_reply": func(a arguments) []any { return results(a.tagged("ok", a.string(0))) },
+	"pcall":        func(a arguments) []any { return a.results(a.fromReply(a.command())) },
+	"status_reply": func(a arguments) []any { return a.results(a.tagged("ok", a.string(0))) },
 	"error_reply": func(a arguments) []any {
 		text := strings.TrimPrefix(a.string(0), "-")
 		a.scan(len(text))
 		if !strings.Contains(text, " ") { // so it has no code
-			return results(a.tagged("err", a.concat("ERR ", text)))
+			return a.results(a.tagged("err", a.concat("ERR ", text)))
 		}
-		return results(a.tagged("err", text))
+		return a.results(a.tagged("err", text))
 	},
 	"sha1hex": func(a arguments) []any {
 		s := a.string(0)
 		a.step(2*numberSteps + len(s)/8)
-		return results(Digest([]byte(s)))
+		return a.results(Digest([]byte(s)))
 	},
-	"replicate_commands": func(arguments) []any { return results(true) },
+	"replicate_commands": func(a arguments) []any { return a.results(true) },
 	"log":                func(arguments) []any { return nil }, // a script may run on any replica, and more than once
 	"set_repl": func(a arguments) []any {
 		if a.number(0) != replicateAll {

@@ -22,7 +22,28 @@ func (w flow) afterLoop() flow {
 	return w
 }
 
-func (c *compiler) block(stmts []ast.Stmt) statement {
+// A block is a list of statements, each of which is charged for its own expressions before it runs.
+type block []struct {
+	run         statement
+	line, steps int
+}
+
+func (b block) run(f *frame) flow {
+	t := f.thread
+	top := t.top
+	for i := range b {
+		s := &b[i]
+		t.line = s.line
+		t.step(s.steps)
+		if w := s.run(f); w != goesOn {
+			return w
+		}
+		t.top = top
+	}
+	return goesOn
+}
+
+func (c *compiler) block(stmts []ast.Stmt) block {
 	defer c.leave(len(c.scope))
 	return c.sequence(stmts)
 }
@@ -30,30 +51,17 @@ func (c *compiler) block(stmts []ast.Stmt) statement {
 // leave ends the scope of all but the first so many variables.
 func (c *compiler) leave(variables int) { c.scope = c.scope[:variables] }
 
-// sequence compiles statements, each of which is charged for its own expressions before it runs.
-func (c *compiler) sequence(stmts []ast.Stmt) statement {
-	type charged struct {
-		run         statement
-		line, steps int
-	}
+// sequence is block, without a scope of its own.
+func (c *compiler) sequence(stmts []ast.Stmt) block {
 	outer := c.nodes
 	c.nodes = 0
-	list := make([]charged, len(stmts))
+	list := make(block, len(stmts))
 	for i, s := range stmts {
-		list[i] = charged{run: c.statement(s), line: s.Line()}
+		list[i].run, list[i].line = c.statement(s), s.Line()
 		list[i].steps = c.cost()
 	}
 	c.nodes = outer
-	return func(f *frame) flow {
-		for _, s := range list {
-			f.line = s.line
-			f.step(s.steps)
-			if w := s.run(f); w != goesOn {
-				return w
-			}
-		}
-		return goesOn
-	}
+	return list
 }
 
 func (c *compiler) statement(s ast.Stmt) statement {
@@ -76,19 +84,19 @@ func (c *compiler) statement(s ast.Stmt) statement {
 			return goesOn
 		}
 	case *ast.DoBlockStmt:
-		return c.block(s.Stmts)
+		return c.block(s.Stmts).run
 	case *ast.IfStmt:
 		test, then, otherwise := c.expression(s.Condition), c.block(s.Then), c.block(s.Else)
 		return func(f *frame) flow {
 			if truth(test(f)) {
-				return then(f)
+				return then.run(f)
 			}
-			return otherwise(f)
+			return otherwise.run(f)
 		}
 	case *ast.ReturnStmt:
 		values := c.list(s.Exprs)
 		return func(f *frame) flow {
-			f.results = values(f)
+			f.returned = values(f)
 			return returns
 		}
 	case *ast.BreakStmt:
@@ -127,8 +135,19 @@ func (c *compiler) local(s *ast.LocalAssignStmt) statement {
 }
 
 func assign(to target, value expression) statement {
+	if v := to.local; v != nil {
+		return func(f *frame) flow {
+			if result := value(f); v.captured {
+				to.set(f, nil, nil, result)
+			} else {
+				f.slots[v.slot] = result
+			}
+			return goesOn
+		}
+	}
 	return func(f *frame) flow {
-		to.store(f, to.object.read(f), to.key.read(f), value(f))
+		object, key := to.object.value(f), to.key.value(f)
+		to.store(f, object, key, value(f))
 		return goesOn
 	}
 }
@@ -144,7 +163,7 @@ func (c *compiler) assignment(s *ast.AssignStmt) statement {
 	// The last target is set first. So Lua does copy a variable that a later target is, as in "t[i], i = x, i + 1".
 	later := map[*variable]bool{}
 	for i := len(targets) - 1; i >= 0; i-- {
-		for _, o := range []*operand{&targets[i].object, &targets[i].key} {
+		for _, o := range []*operand{targets[i].object, targets[i].key} {
 			if later[o.local] {
 				o.local = nil
 			}
@@ -153,13 +172,14 @@ func (c *compiler) assignment(s *ast.AssignStmt) statement {
 	}
 	list := c.list(s.Rhs)
 	return func(f *frame) flow {
-		places := make([][2]any, len(targets))
+		places := f.take(2 * len(targets))
 		for i, to := range targets {
-			places[i] = [2]any{to.object.read(f), to.key.read(f)}
+			places[2*i] = to.object.value(f)
+			places[2*i+1] = to.key.value(f)
 		}
 		values := list(f)
 		for i := len(targets) - 1; i >= 0; i-- {
-			targets[i].store(f, places[i][0], places[i][1], nth(values, i))
+			targets[i].store(f, places[2*i], places[2*i+1], nth(values, i))
 		}
 		return goesOn
 	}
@@ -185,14 +205,14 @@ func (c *compiler) loop(s ast.Stmt) statement {
 	return nil
 }
 
-func repeat(while expression, body statement, until expression, steps int) statement {
+func repeat(while expression, body block, until expression, steps int) statement {
 	return func(f *frame) flow {
 		for {
 			f.step(steps)
 			if !truth(while(f)) {
 				return goesOn
 			}
-			if w := body(f); w != goesOn || truth(until(f)) {
+			if w := body.run(f); w != goesOn || truth(until(f)) {
 				return w.afterLoop()
 			}
 		}
@@ -220,8 +240,8 @@ func (c *compiler) numericFor(s *ast.NumberForStmt) statement {
 		}
 		for i, limit, by := numbers[0], numbers[1], numbers[2]; by > 0 && i <= limit || by <= 0 && i >= limit; i += by {
 			f.step(2)
-			f.declare(v, i)
-			if w := body(f); w != goesOn {
+			f.declare(v, f.box(i))
+			if w := body.run(f); w != goesOn {
 				return w.afterLoop()
 			}
 		}
@@ -236,14 +256,14 @@ func (c *compiler) genericFor(s *ast.GenericForStmt) statement {
 	return func(f *frame) flow {
 		start := list(f)
 		iterator, state, control := nth(start, 0), nth(start, 1), nth(start, 2)
-		for {
-			values := f.call(iterator, []any{state, control})
+		for top := f.top; ; f.top = top {
+			values := f.call(iterator, f.results(state, control))
 			control = first(values)
 			if control == nil {
 				return goesOn
 			}
 			f.declareAll(variables, values)
-			if w := body(f); w != goesOn {
+			if w := body.run(f); w != goesOn {
 				return w.afterLoop()
 			}
 		}

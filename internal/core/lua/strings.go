@@ -8,8 +8,8 @@ import (
 )
 
 var stringFunctions = builtins{
-	"len": func(a arguments) []any { return results(float64(len(a.string(0)))) },
-	"sub": func(a arguments) []any { return results(substring(a.string(0), a.integer(1), a.integerOr(2, -1))) },
+	"len": func(a arguments) []any { return a.results(float64(len(a.string(0)))) },
+	"sub": func(a arguments) []any { return a.results(substring(a.string(0), a.integer(1), a.integerOr(2, -1))) },
 	"byte": func(a arguments) []any {
 		from := a.integerOr(1, 1)
 		s := substring(a.string(0), from, a.integerOr(2, from))
@@ -17,9 +17,9 @@ var stringFunctions = builtins{
 			a.fail("string slice too long")
 		}
 		a.step(len(s))
-		values := make([]any, len(s))
+		values := a.take(len(s))
 		for i := range values {
-			values[i] = float64(s[i])
+			values[i] = a.box(float64(s[i]))
 		}
 		return values
 	},
@@ -32,12 +32,12 @@ var stringFunctions = builtins{
 			}
 			text[i] = byte(n)
 		}
-		return results(string(text))
+		return a.results(string(text))
 	},
 	"rep": func(a arguments) []any {
 		s, n := a.string(0), min(max(a.integer(1), 0), maxMemory+1)
 		a.allocate(len(s) * n)
-		return results(strings.Repeat(s, n))
+		return a.results(strings.Repeat(s, n))
 	},
 	"lower":   rewrite(func(text []byte) { shiftLetters(text, 'A', 'a') }),
 	"upper":   rewrite(func(text []byte) { shiftLetters(text, 'a', 'A') }),
@@ -71,7 +71,7 @@ func rewrite(change func([]byte)) func(arguments) []any {
 		a.step(len(s) / 16)
 		text := []byte(s)
 		change(text)
-		return results(string(text))
+		return a.results(string(text))
 	}
 }
 
@@ -89,7 +89,7 @@ func format(a arguments) []any {
 		text, after, found := strings.Cut(rest, "%")
 		out.add(text)
 		if !found {
-			return results(out.String())
+			return a.results(out.String())
 		}
 		if strings.HasPrefix(after, "%") {
 			out.add("%")
@@ -270,9 +270,9 @@ func find(a arguments) []any {
 	}
 	start, end := m.search(from)
 	if start < 0 {
-		return results(nil)
+		return a.results(nil)
 	}
-	return append(results(float64(start+1), float64(end)), m.captured()...)
+	return append(a.results(float64(start+1), float64(end)), m.captured()...)
 }
 
 // isPlain reports whether the pattern has no special character. Only with a ) or a zero byte does that matter.
@@ -285,17 +285,17 @@ func findPlain(a arguments, s, wanted string, from int) []any {
 	for ; from+len(wanted) <= len(s); from++ {
 		a.step(1 + len(wanted)/bytesPerStep)
 		if strings.HasPrefix(s[from:], wanted) {
-			return results(float64(from+1), float64(from+len(wanted)))
+			return a.results(float64(from+1), float64(from+len(wanted)))
 		}
 	}
-	return results(nil)
+	return a.results(nil)
 }
 
 func match(a arguments) []any {
 	m := a.matcher()
 	start, end := m.search(a.start(m.subject, 2))
 	if start < 0 {
-		return results(nil)
+		return a.results(nil)
 	}
 	return m.capturedOrWhole(start, end)
 }
@@ -304,7 +304,7 @@ func gmatch(a arguments) []any {
 	m, from := a.matcher(), 0
 	m.pattern, m.anchored = a.string(1), false
 	a.allocate(2 * tableSize)
-	return results(&function{name: "gmatch", builtin: func(arguments) []any {
+	return a.results(&function{name: "gmatch", builtin: func(arguments) []any {
 		start, end := m.search(from)
 		if start < 0 {
 			return nil
@@ -322,12 +322,13 @@ func gsub(a arguments) []any {
 		if start < 0 {
 			break
 		}
+		top := a.top
 		out.add(m.subject[copied:start])
 		replace(a, &out, m.subject[start:end], m.capturedOrWhole(start, end))
-		copied, from = end, max(end, start+1)
+		copied, from, a.top = end, max(end, start+1), top
 	}
 	out.add(m.subject[copied:])
-	return results(out.String(), float64(count))
+	return a.results(out.String(), float64(count))
 }
 
 // replace adds what gsub puts in the place of one match.
@@ -337,7 +338,7 @@ func replace(a arguments, out *buffer, whole string, captures []any) {
 	case *table:
 		v = a.index(with, captures[0])
 	case *function:
-		v = first(a.call(with, captures))
+		v = a.callForOne(with, captures...)
 	default:
 		expand(a, out, whole, captures)
 		return

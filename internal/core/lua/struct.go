@@ -135,7 +135,7 @@ func packStruct(a arguments) []any {
 		out.add(strings.Repeat("\x00", padding))
 		switch option {
 		case 0:
-			return results(out.String())
+			return a.results(out.String())
 		case 'x':
 			out.add("\x00")
 			i--
@@ -221,7 +221,7 @@ func sizeOfStruct(a arguments) []any {
 		option, size, padding := l.next(total)
 		switch {
 		case option == 0:
-			return results(float64(total))
+			return a.results(float64(total))
 		case option == 's' || option == 'c' && size == 0:
 			a.bad(0, "options 'c0' and 's' have no fixed size")
 		}

@@ -14,7 +14,9 @@ func TestStructHidesTheSignOfANaN(t *testing.T) {
 }
 
 func TestAScriptOfAnEarlierLevelLacksStruct(t *testing.T) {
-	if got := show(Run(Script{Source: []byte("return struct.size('b')")}, echo{}, new(Budget))); !strings.Contains(got, "nonexistent global variable 'struct'") {
-		t.Error(got)
+	for _, name := range []string{"struct", "cmsgpack"} {
+		if got := show(Run(Script{Source: []byte("return " + name + ".pack('')")}, echo{}, new(Budget))); !strings.Contains(got, "nonexistent global variable '"+name+"'") {
+			t.Error(got)
+		}
 	}
 }

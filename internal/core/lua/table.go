@@ -1,6 +1,9 @@
 package lua
 
-import "math"
+import (
+	"math"
+	"slices"
+)
 
 // A Lua value is nil, a bool, a float64, a string, a *table, a *function or null.
 
@@ -11,11 +14,12 @@ type null struct{}
 //
 //  1. array has the values of the keys from 1 up, and does not end in nil.
 //  2. entries has the other keys, in the order in which they came. One that is removed stays, with the value nil.
-//  3. index has the place in entries of each of their keys, unless that has since moved to array.
+//  3. An entry whose key has since moved to array has the key nil.
+//  4. If there are more than fewEntries, index has the place of each key.
 type table struct {
 	array   []any
 	entries []entry
-	index   map[any]int
+	index   *index
 	meta    *table
 	frozen  bool // it is a library, which all runs share
 
@@ -23,6 +27,44 @@ type table struct {
 }
 
 type entry struct{ key, value any }
+
+// fewEntries are searched faster than a key is hashed.
+const fewEntries = 8
+
+// An index keeps strings apart, since Go's maps are quicker for those.
+type index struct {
+	strings map[string]int
+	others  map[any]int
+}
+
+func (x *index) add(key any, place int) {
+	if s, ok := key.(string); ok {
+		x.strings[s] = place
+	} else if key != nil {
+		x.others[key] = place
+	}
+}
+
+// find returns the place of key in entries.
+func (tb *table) find(key any) (place int, found bool) {
+	s, isString := key.(string)
+	switch {
+	case tb.index != nil && isString:
+		place, found = tb.index.strings[s]
+	case tb.index != nil:
+		place, found = tb.index.others[key]
+	case isString:
+		for i := range tb.entries {
+			if other, ok := tb.entries[i].key.(string); ok && other == s {
+				return i, true
+			}
+		}
+	case key != nil:
+		place = slices.IndexFunc(tb.entries, func(e entry) bool { return e.key == key })
+		found = place >= 0
+	}
+	return place, found
+}
 
 func (t *thread) newTable(room int) *table {
 	t.allocate(tableSize + room*valueSize)
@@ -32,7 +74,7 @@ func (t *thread) newTable(room int) *table {
 // position returns key as a positive integer, or 0.
 func position(key any) int {
 	n, ok := key.(float64)
-	if !ok || n < 1 || n > math.MaxInt32 || n != math.Floor(n) {
+	if !ok || n < 1 || n > math.MaxInt32 || n != float64(int32(n)) {
 		return 0
 	}
 	return int(n)
@@ -42,7 +84,7 @@ func (tb *table) get(key any) any {
 	if i := position(key); i > 0 && i <= len(tb.array) {
 		return tb.array[i-1]
 	}
-	if i, ok := tb.index[key]; ok {
+	if i, ok := tb.find(key); ok {
 		return tb.entries[i].value
 	}
 	return nil
@@ -64,25 +106,34 @@ func (tb *table) set(key, v any) {
 }
 
 func (tb *table) setEntry(key, v any) {
-	if i, ok := tb.index[key]; ok {
+	if i, ok := tb.find(key); ok {
 		tb.entries[i].value = v
 		return
 	}
 	if v == nil {
 		return
 	}
-	if tb.index == nil {
-		tb.index = map[any]int{}
-	}
-	tb.index[key] = len(tb.entries)
 	tb.entries = append(tb.entries, entry{key, v})
+	if tb.index != nil {
+		tb.index.add(key, len(tb.entries)-1)
+	} else if len(tb.entries) > fewEntries {
+		tb.index = &index{map[string]int{}, map[any]int{}}
+		for i, e := range tb.entries {
+			tb.index.add(e.key, i)
+		}
+	}
 }
 
 // take removes the entry for a position, and returns its value.
 func (tb *table) take(position int) (v any) {
-	if i, ok := tb.index[float64(position)]; ok {
-		v, tb.entries[i].value = tb.entries[i].value, nil
-		delete(tb.index, float64(position))
+	if len(tb.entries) == 0 {
+		return nil
+	}
+	if i, ok := tb.find(float64(position)); ok {
+		v, tb.entries[i] = tb.entries[i].value, entry{}
+		if tb.index != nil {
+			delete(tb.index.others, float64(position))
+		}
 	}
 	return v
 }
@@ -129,7 +180,7 @@ func (t *thread) checkWritable(tb *table) {
 func (t *thread) next(tb *table, key any) (any, any) {
 	t.hash(key)
 	from := position(key) // counts through array, and then entries
-	if i, ok := tb.index[key]; ok {
+	if i, ok := tb.find(key); ok {
 		from = len(tb.array) + i + 1
 	} else if key != nil && from == 0 {
 		t.fail("invalid key to 'next'")
@@ -139,7 +190,7 @@ func (t *thread) next(tb *table, key any) (any, any) {
 	for ; from < len(tb.array); from++ {
 		t.step(1)
 		if v := tb.array[from]; v != nil {
-			return float64(from + 1), v
+			return t.box(float64(from + 1)), v
 		}
 	}
 	for _, e := range tb.entries[from-len(tb.array):] {
@@ -176,7 +227,7 @@ func (t *thread) index(object, key any) any {
 		case nil:
 			return nil
 		case *function:
-			return first(t.call(handler, []any{object, key}))
+			return t.callForOne(handler, object, key)
 		default:
 			object = handler
 		}
@@ -196,7 +247,7 @@ func (t *thread) setIndex(object, key, v any) {
 			return
 		}
 		if f, ok := handler.(*function); ok {
-			t.call(f, []any{object, key, v})
+			t.callForOne(f, object, key, v)
 			return
 		}
 		object = handler

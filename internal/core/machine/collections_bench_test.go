@@ -73,6 +73,7 @@ func numbered(format string, first int) func(int) string {
 // BenchmarkOneOfAMillion gives the core's time for a write, at a leader, and the memory of a key or member. Use -benchtime 200000x.
 func BenchmarkOneOfAMillion(b *testing.B) {
 	const set, hset, zadd, xadd = "set k# v#", "hset h k# v#", "zadd z # k#", "xadd s * k v#"
+	const rpush = "rpush l v#"
 	const small = "hset user:# f1 value001 f2 value002 f3 value003 f4 value004 f5 value005"
 	for _, c := range []struct {
 		name, fill string
@@ -82,6 +83,7 @@ func BenchmarkOneOfAMillion(b *testing.B) {
 		{"hset-old", hset, numbered(hset, 0)}, {"hset-new", hset, numbered(hset, million)}, {"hdel", hset, numbered("hdel h k#", 0)},
 		{"zadd-old", zadd, numbered("zadd z 1# k#", 0)}, {"zadd-new", zadd, numbered("zadd z # n#", 0)}, {"zpopmin", zadd, numbered("zpopmin z", 0)},
 		{"xadd", xadd, numbered(xadd, 0)}, {"xadd-capped", xadd, numbered("xadd s maxlen ~ 1000000 * k v#", 0)}, {"xadd-exact", xadd, numbered("xadd s maxlen 1000000 * k v#", 0)},
+		{"rpush", rpush, numbered(rpush, 0)}, {"lpush", rpush, numbered("lpush l v#", 0)}, {"lpop", rpush, numbered("lpop l", 0)}, {"rpoplpush", rpush, numbered("rpoplpush l l", 0)},
 		{"hset-small", small, numbered("hset user:# f3 value009", 0)},
 	} {
 		b.Run(c.name, func(b *testing.B) {

@@ -40,9 +40,10 @@ func (r *Replay) Apply(e *raftpb.Entry, settled uint64) {
 	if r.misfit != "" {
 		return
 	}
+	before := r.machine.Applied
 	defer func() {
 		if cause := recover(); cause != nil {
-			r.misfit = misfitOf(cause)
+			r.misfit, r.machine.Applied = misfitOf(cause), before
 		}
 	}()
 	stamped := r.machine.Apply(e).Bytes > 0

@@ -1,6 +1,8 @@
 package machine
 
 import (
+	"time"
+
 	"github.com/tallyhoe/verdict/internal/core/eval"
 	"github.com/tallyhoe/verdict/internal/core/lua"
 	"github.com/tallyhoe/verdict/internal/model/command"
@@ -30,50 +32,53 @@ type Pacer interface {
 	BeginLongScript() bool
 	EndLongScript()
 
-	// NoteLongScript is called several times a millisecond while one runs, with its latest steps.
-	NoteLongScript(steps int)
+	// See [lua.Pacer].
+	ScriptClock() time.Duration
+	NoteLongScript(began time.Duration, steps int)
 }
 
 // SetPacer has p told of the long scripts that m applies. Only the first call counts.
 func (m *Machine) SetPacer(p Pacer) {
-	if b := m.eval.Scripts(); b.OnLong == nil {
-		b.OnLong = func(steps int) bool {
-			p.NoteLongScript(steps)
-			return true
-		}
+	if b := m.eval.Scripts(); b.Pacer == nil {
+		b.Pacer = &permit{Pacer: p}
 	}
 }
 
 // SetPacer lets p put off the long scripts that f is to decide. Only the first call counts.
 func (f *Forecast) SetPacer(p Pacer) {
-	if f.permit.pacer == nil {
-		f.permit.pacer, f.eval.Scripts().OnLong = p, f.permit.onLong
+	if f.permit.Pacer == nil {
+		f.permit.Pacer, f.eval.Scripts().Pacer = p, &f.permit
 	}
 }
 
 // A permit is the Pacer's consent to the long scripts of one new entry. It is asked for when the first proves long.
 type permit struct {
-	pacer           Pacer
+	Pacer
 	needed          bool // not so for the scripts that are in the log already
 	granted, denied bool
 }
 
-func (p *permit) onLong(steps int) (goOn bool) {
+// MayGoOn implements [lua.Pacer].
+func (p *permit) MayGoOn() bool {
 	if p.needed && !p.granted && !p.denied {
-		p.granted = p.pacer.BeginLongScript()
+		p.granted = p.BeginLongScript()
 		p.denied = !p.granted
-	}
-	if !p.denied {
-		p.pacer.NoteLongScript(steps)
 	}
 	return !p.denied
 }
 
+// NoteLongScript leaves out a script that was stopped, which counts as having taken all its steps.
+func (p *permit) NoteLongScript(began time.Duration, steps int) {
+	if !p.denied {
+		p.Pacer.NoteLongScript(began, steps)
+	}
+}
+
 func (p *permit) end() {
 	if p.granted {
-		p.pacer.EndLongScript()
+		p.EndLongScript()
 	}
-	*p = permit{pacer: p.pacer}
+	*p = permit{Pacer: p.Pacer}
 }
 
 // roomOf returns what a write's scripts take of the room for an entry's sequences. So a sequence ends after a script that has run away.

@@ -13,7 +13,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/value"
 )
 
-// A Watcher is told of every change to a key as it is applied: once each, in the log's order, and alike on every replica.
+// A Watcher is told of every change to a key, and every message, as it is applied: once each, in the log's order, and alike on every replica.
 // An entry's expiries come before its writes, at its offset 0. k is the key after the effect; after
 // a Delete or an Expire it has only the version, type and deadline that the key had. Nothing may be kept without a copy.
 type Watcher func(at outcome.Position, kind effect.Kind, key []byte, k kv.Key)
@@ -107,6 +107,8 @@ func (m *Machine) do(effects effect.List, at *outcome.Position) {
 	for i := range effects {
 		e := &effects[i]
 		switch {
+		case m.Watcher != nil && e.Kind.IsMessage():
+			m.Watcher(*at, e.Kind, e.Key, kv.Key{Value: e.Value})
 		case m.Watcher == nil || !e.Kind.ChangesKey() || effect.Reserved(e.Key):
 			m.KV.Do(e)
 		case e.Kind == effect.Put:

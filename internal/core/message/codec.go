@@ -142,6 +142,18 @@ func flag(c *codec, v *bool) {
 	}
 }
 
+// flagAndNumber has the bytes of the flag alone while n is 0, as it is below level 11.
+func flagAndNumber(c *codec, v *bool, n *int64) {
+	both := uint64(*n) << 1
+	if *v {
+		both++
+	}
+	number(c, &both)
+	if c.decoding {
+		*v, *n = both&1 != 0, int64(both>>1)
+	}
+}
+
 // length handles the count of things that each take at least size bytes.
 func length(c *codec, n, size int) int {
 	count := uint64(n)

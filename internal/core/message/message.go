@@ -16,6 +16,8 @@ package message
 import (
 	"cmp"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
@@ -207,4 +209,15 @@ func (m *Message) Lane() Lane {
 		return body.Lane
 	}
 	return table[m.Body.kind()].lane
+}
+
+// Routine reports whether m is one that load sends in every round, and that the next of its kind makes needless.
+func (m *Message) Routine() bool {
+	switch body := m.Body.(type) {
+	case *Raft:
+		return body.Msg.GetType() == raftpb.MsgAppResp && !body.Msg.GetReject()
+	case *IndexRequest, *IndexReply, *LeaderCheckResp, *NodeCheckResp:
+		return true
+	}
+	return false
 }

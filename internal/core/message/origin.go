@@ -51,6 +51,7 @@ type Status struct {
 
 	Time        int64 // group time; 0 if the sender cannot tell
 	AppliedTime int64 // the time of the last entry that the sender has applied
+	Narrowing   int64 // of the lead of IDs, after that entry
 	Floor       int64 // the ID floor
 	Echo        int64 // the Wall of the Probe that this answers, or 0
 
@@ -77,7 +78,7 @@ func (s *Status) fields(c *codec) {
 	number(c, &s.SteadyEcho)
 	flag(c, &s.Live)
 	flag(c, &s.Reply)
-	flag(c, &s.CancelBacklog)
+	flagAndNumber(c, &s.CancelBacklog, &s.Narrowing)
 }
 
 // A MembersRequest asks a replica for its group's members, as a linearizable read.
@@ -227,6 +228,7 @@ type Answers struct {
 	List   []Answer
 
 	AppliedTime int64      // the time of an entry that the sender has applied, or 0
+	Narrowing   int64      // of the lead of IDs, after that entry
 	Grant       flow.Grant // from the leader of Term, or zero
 
 	// MayRefuse says that an attempt which seems open may have been refused without an outcome. Only its write can tell.
@@ -254,7 +256,7 @@ func (as *Answers) fields(c *codec) {
 	number(c, &as.AppliedTime)
 	number(c, &as.Grant.Allowance)
 	number(c, &as.Grant.Span)
-	flag(c, &as.MayRefuse)
+	flagAndNumber(c, &as.MayRefuse, &as.Narrowing)
 	list(c, &as.List, func(a *Answer, c *codec) {
 		o := &a.Outcome
 		number(c, &a.Serial)

@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/core/fate"
+	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/core/world"
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/flow"
 	"github.com/tallyhoe/verdict/internal/model/request"
@@ -23,24 +25,43 @@ const (
 	leastBacklogTimeout = fate.LeastBacklogTimeout
 )
 
+// A backlog knows which writes those are, and judges when they must be cancelled.
+type backlog struct {
+	w      *world.World
+	view   *view
+	held   *proposals // only read
+	credit *credit
+
+	firstInTerm uint64        // the serial at which the present term began
+	reached     uint64        // the greatest that held.next has been in it
+	lastUnread  uint64        // the last proposal that an election has caught in its connection
+	cancelling  bool          // the rest cannot commit in time
+	cutoff      time.Duration // the backlog is what came before this
+}
+
+func (b *backlog) beginTerm() { b.cancelling, b.firstInTerm, b.reached = false, b.held.first, 0 }
+
+// cancels reports whether req is of a backlog that is being cancelled.
+func (b *backlog) cancels(req *request.Request) bool { return b.cancelling && b.has(req) }
+
 // watchBacklog begins to cancel at the last moment at which that gives every verdict in time.
 func (ws *writes) watchBacklog() {
 	switch {
-	case ws.cancelling:
-	case ws.next <= ws.lastUnread && ws.noTimeForARound():
+	case ws.backlog.cancelling:
+	case ws.next <= ws.backlog.lastUnread && ws.backlog.noTimeForARound():
 		ws.cancelBefore(ws.view.elected)
-	case ws.backlogIsDue():
+	case ws.backlog.isDue(len(ws.room.waiting)):
 		ws.cancelBefore(ws.view.elected)
-		ws.stretchLastRound()
+		ws.backlog.stretchLastRound()
 	}
 }
 
 // noTimeForARound reports whether a caught write that was forwarded now might be late, as rounds grow with the credit.
 // That is all there is to go by for a backlog that is still being read, since its length is not known.
-func (ws *writes) noTimeForARound() bool {
-	timeout, since := max(ws.w.ElectionTimeout, leastBacklogTimeout), ws.w.Since(ws.view.elected)
-	queued := ws.credit.served > 0 && ws.credit.round >= 2*ws.w.Health.WriteTime()+timeout/16 // or else a cancellation would be no quicker
-	return queued && since >= 3*timeout/4 && since+3*ws.credit.round/2 >= 7*timeout/4
+func (b *backlog) noTimeForARound() bool {
+	timeout, since := max(b.w.ElectionTimeout, leastBacklogTimeout), b.w.Since(b.view.elected)
+	queued := b.credit.served > 0 && b.credit.round >= 2*b.w.Health.WriteTime()+timeout/16 // or else a cancellation would be no quicker
+	return queued && since >= 3*timeout/4 && since+3*b.credit.round/2 >= 7*timeout/4
 }
 
 // cancelAgeing begins to cancel the writes that have waited for long under the present leader.
@@ -53,17 +74,17 @@ func (ws *writes) cancelAgeing() {
 
 // cancelBefore begins to cancel the writes that came before t.
 func (ws *writes) cancelBefore(t time.Duration) {
-	ws.cancelling, ws.cutoff = true, t
-	ws.endWaitOf(ws.inBacklog)
+	ws.backlog.cancelling, ws.backlog.cutoff = true, t
+	ws.endWaitOf(ws.backlog.has)
 }
 
 // stretchLastRound doubles the credit if that lets all the rest go. Their cancellations would take the same round.
-func (ws *writes) stretchLastRound() {
-	now, c := ws.w.Now.Running, &ws.credit
+func (b *backlog) stretchLastRound() {
+	now, c := b.w.Now.Running, b.credit
 	limit, needed := c.earned.Limit(now, c.grant), c.outstanding
 	most := 2 * max(limit, flow.Initial().Allowance)
-	for serial := ws.next; serial < ws.first+uint64(len(ws.queue)) && needed <= most; serial++ {
-		if p := ws.at(serial); p != nil {
+	for serial := b.held.next; serial < b.held.end() && needed <= most; serial++ {
+		if p := b.held.at(serial); p != nil {
 			needed += p.req.Cost()
 		}
 	}
@@ -72,56 +93,57 @@ func (ws *writes) stretchLastRound() {
 	}
 }
 
-// backlogIsDue reports whether the rest cannot commit in time, and there is only just time to cancel it.
+// isDue reports whether the rest cannot commit in time, and there is only just time to cancel it.
 // It goes by the speed since the election, and first gives the leader time to show that.
-func (ws *writes) backlogIsDue() bool {
-	timeout, since := max(ws.w.ElectionTimeout, leastBacklogTimeout), ws.w.Since(ws.view.elected)
-	if ws.credit.served == 0 || since < 3*timeout/4 {
+// waiting counts the writes that wait for room.
+func (b *backlog) isDue(waiting int) bool {
+	timeout, since := max(b.w.ElectionTimeout, leastBacklogTimeout), b.w.Since(b.view.elected)
+	if b.credit.served == 0 || since < 3*timeout/4 {
 		return since >= 5*timeout/4
 	}
-	next := max(ws.next, ws.reached) // what is only being repeated is on its way
-	sent := time.Duration(max(next-ws.firstInTerm, 1))
-	unsent := time.Duration(ws.first+uint64(len(ws.queue))-next) + time.Duration(len(ws.room.waiting))
+	next := max(b.held.next, b.reached) // what is only being repeated is on its way
+	sent := time.Duration(max(next-b.firstInTerm, 1))
+	unsent := time.Duration(b.held.end()-next) + time.Duration(waiting)
 	allSent := since + since*unsent/sent
-	allCancelled := since + ws.credit.round + since*unsent*cancelCost/time.Duration(ws.credit.served)
+	allCancelled := since + b.credit.round + since*unsent*cancelCost/time.Duration(b.credit.served)
 	mayCommit := allSent < 2*timeout && since < 3*timeout/2
 	return !mayCommit && allCancelled >= 3*timeout/2
 }
 
-// noteIfCaught has the forward that p has just joined say when its verdict is due, if the election has caught it.
+// noteIfCaught has f, which p has just joined, say when its verdict is due, if the election has caught it.
 // That leaves three quarters of a timeout, for the entries that are under way and then for its own.
-func (ws *writes) noteIfCaught(p *proposal) {
-	caught := ws.wasUnread(p.req) || p.req.Came-p.req.Queued < ws.view.elected
+func (b *backlog) noteIfCaught(p *proposal, f *message.Forward) {
+	caught := b.wasUnread(p.req) || p.req.Came-p.req.Queued < b.view.elected
 	if caught {
-		timeout := max(ws.w.ElectionTimeout, leastBacklogTimeout)
-		ws.forward.Due, ws.forward.DueIn = ws.next, max(5*timeout/4-ws.w.Since(ws.view.elected), 0)
+		timeout := max(b.w.ElectionTimeout, leastBacklogTimeout)
+		f.Due, f.DueIn = b.held.next, max(5*timeout/4-b.w.Since(b.view.elected), 0)
 	}
 }
 
 // wasUnread reports whether the present term's election has caught req in its connection.
-func (ws *writes) wasUnread(req *request.Request) bool {
-	return req.CaughtBy != 0 && req.CaughtBy == ws.view.Term || req.CaughtBy == request.EndlessTerm
+func (b *backlog) wasUnread(req *request.Request) bool {
+	return req.CaughtBy != 0 && req.CaughtBy == b.view.Term || req.CaughtBy == request.EndlessTerm
 }
 
-// inBacklog reports whether req came before the election, if only to its connection, or before a later cutoff.
-func (ws *writes) inBacklog(req *request.Request) bool {
-	return ws.wasUnread(req) || req.Came < max(ws.view.elected, ws.cutoff)
+// has reports whether req came before the election, if only to its connection, or before a later cutoff.
+func (b *backlog) has(req *request.Request) bool {
+	return b.wasUnread(req) || req.Came < max(b.view.elected, b.cutoff)
 }
 
-// holdsUpBacklog reports whether the next proposal is a later write that stands before a part of a backlog that is due. It then waits for no credit.
-func (ws *writes) holdsUpBacklog(p *proposal) bool {
-	return ws.cancelling && ws.next < ws.lastUnread && !ws.inBacklog(p.req)
+// heldUpBy reports whether the next proposal is a later write that stands before a part of a backlog that is due. It then waits for no credit.
+func (b *backlog) heldUpBy(p *proposal) bool {
+	return b.cancelling && b.held.next < b.lastUnread && !b.has(p.req)
 }
 
 // cancelIfDue gives up forwarding p if it is of a backlog that is due, and would have to wait any longer.
 // The parts of a cancelled sequence would only be sent again, and the node's own kinds of write are few.
 func (ws *writes) cancelIfDue(p *proposal) {
-	if !ws.cancelling || !ws.inBacklog(p.req) || p.once() || p.cancelled {
+	if !ws.backlog.cancels(p.req) || p.once() || p.cancelled {
 		return
 	}
 	kind := p.req.Write.Kind()
-	mustWait := ws.credit.spent(ws.w.Now.Running) || ws.inFlight+overhead+int(p.room) >= window || ws.waitsForLanes(p.req)
-	tooLate := ws.wasUnread(p.req) && ws.noTimeForARound()
+	mustWait := ws.credit.spent(ws.w.Now.Running) || ws.inFlight+overhead+int(p.room) >= window || ws.room.waitsForLanes(p.req)
+	tooLate := ws.backlog.wasUnread(p.req) && ws.backlog.noTimeForARound()
 	if (mustWait || tooLate) && (kind == command.Txn || kind == command.General || kind == command.Multi) {
 		ws.w.Mark("write.backlog-cancelled")
 		p.cancelled, p.room = true, 0 // if an earlier attempt has committed, its response is fetched

@@ -19,15 +19,15 @@ const seniority = 128
 
 func large(req *request.Request) bool { return len(req.Write) >= fate.LargeForward }
 
-func (ws *writes) countLarge(req *request.Request, n int32) {
-	if large(req) && ws.w.LargeWrites != nil {
-		ws.w.LargeWrites.Add(n)
+func (q *roomQueue) countLarge(req *request.Request, n int32) {
+	if large(req) && q.w.LargeWrites != nil {
+		q.w.LargeWrites.Add(n)
 	}
 }
 
 // waitsForLanes reports whether req is large, and would only lengthen a queue. One at a time may go anyway, or small writes could keep all out.
-func (ws *writes) waitsForLanes(req *request.Request) bool {
-	w, v := ws.w, ws.view
+func (q *roomQueue) waitsForLanes(req *request.Request) bool {
+	w, v := q.w, q.view
 	if !large(req) || w.LargeWrites == nil || w.LargeWrites.Load() == 0 {
 		return false
 	}
@@ -52,9 +52,9 @@ func (t *Tracker) WaitsForLanes() bool { return t.view.Leader != 0 && t.writes.r
 
 func (q *roomQueue) largeIsNext() bool { return len(q.waiting) > 0 && large(q.waiting[0]) }
 
-func (ws *writes) waitedForLanes() time.Duration {
-	if !ws.room.largeIsNext() {
+func (q *roomQueue) waitedForLanes() time.Duration {
+	if !q.largeIsNext() {
 		return 0
 	}
-	return ws.w.Since(ws.room.waiting[0].Came)
+	return q.w.Since(q.waiting[0].Came)
 }

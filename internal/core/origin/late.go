@@ -14,11 +14,13 @@ import (
 // This file keeps a write out of the log once its lease has ended. The leader does that, by the deadline
 // in the write's forward. An origin only renews deadlines, and refuses the late writes that it has never sent.
 
-// A renewer paces an origin's renewals. Its times are by the clock of leases.
+// A renewer gives an origin's proposals their deadlines, and renews those. Its times are by the clock of leases.
 type renewer struct {
 	w      *world.World
 	view   *view
 	stream uint64
+	held   *proposals // only read
+	leases *leaseClock
 
 	looked, asked time.Duration
 }
@@ -35,7 +37,7 @@ func (t *Tracker) Beat() bool {
 		ws.leases.confirm(!t.idle())
 	}
 	refused := ws.refuseLate()
-	spans := ws.spans()
+	spans := ws.renewer.spans(ws.term)
 	if spans != nil || ws.leases.wantsSign() || ws.leases.hasSkipped() {
 		ws.renewer.renew(spans)
 	}
@@ -73,9 +75,9 @@ func (ws *writes) refuseUnnamed(p *proposal) {
 }
 
 // noteIfLate marks a write that is refused after its lease has ended.
-func (ws *writes) noteIfLate(req *request.Request, o outcome.Outcome) {
+func (c *leaseClock) noteIfLate(req *request.Request, o outcome.Outcome) {
 	refused := o.Status == outcome.NotApplied && (o.Reason == outcome.NoLeader || o.Reason == outcome.Cancelled)
-	req.Late = refused && req.Lease.Held() && ws.leases.deadline(req.Lease) < ws.w.Now.Process
+	req.Late = refused && req.Lease.Held() && c.deadline(req.Lease) < c.w.Now.Process
 }
 
 // refuseLate ends the refusable proposals that are late, and reports whether there were any.
@@ -92,14 +94,14 @@ func (ws *writes) refuseLate() (refused bool) {
 }
 
 // deadline returns the deadline for p's forward, which is 0 if it has no lease. If it is not known, p must wait.
-func (ws *writes) deadline(p *proposal) (_ time.Duration, known bool) {
+func (r *renewer) deadline(p *proposal) (_ time.Duration, known bool) {
 	if !p.req.Lease.Held() {
 		return 0, true
 	}
-	if ws.leases.wantsReading() {
-		ws.renewer.askClock()
+	if r.leases.wantsReading() {
+		r.askClock()
 	}
-	return ws.leases.forLeader(ws.leases.deadline(p.req.Lease))
+	return r.leases.forLeader(r.leases.deadline(p.req.Lease))
 }
 
 // askClock asks for a reading of the leader's clock, unless that has just been done.
@@ -109,22 +111,22 @@ func (r *renewer) askClock() {
 	}
 }
 
-// spans returns the deadlines of the forwarded proposals that have waited for a beat.
-func (ws *writes) spans() (spans []message.Span) {
-	if ws.term != ws.view.Term {
+// spans returns the deadlines of the forwarded proposals that have waited for a beat, if term is still the present one.
+func (r *renewer) spans(term uint64) (spans []message.Span) {
+	if term != r.view.Term {
 		return nil
 	}
 	joins := false
-	for i, p := range ws.queue {
+	for i, p := range r.held.queue {
 		joins = joins && p.req != nil // one that has been given up must not be renewed with its neighbours
 		if p.req == nil || !p.everSent || !p.req.Lease.Held() {
 			continue
 		}
-		deadline, known := ws.leases.forLeader(ws.leases.deadline(p.req.Lease))
-		if !known || ws.w.Since(p.arrived) < lease.Beat {
+		deadline, known := r.leases.forLeader(r.leases.deadline(p.req.Lease))
+		if !known || r.w.Since(p.arrived) < lease.Beat {
 			break
 		}
-		serial, last := ws.first+uint64(i), len(spans)-1
+		serial, last := r.held.first+uint64(i), len(spans)-1
 		if joins && spans[last].Deadline == deadline {
 			spans[last].Last = serial
 		} else {

@@ -132,11 +132,15 @@ func (c *leaseClock) allowance() time.Duration {
 
 // trip returns the least round trip to node. Only neighbours' are timed. Another is no
 // longer than a renewal takes. None is longer than the election timeout allows: the only one timed may have waited through a cut.
+// So may the last renewal, and a long timeout would let that pass for distance. Until the link is well timed, an earlier reading bounds it too.
 func (c *leaseClock) trip(node cluster.NodeID) time.Duration {
 	if node == 0 || node == c.w.Self {
 		return 0
 	}
 	most := c.w.ElectionTimeout / 4
+	if c.term == c.view.Term && c.w.Now.Process-c.read < readingLife && !c.w.Health.Timed(node) {
+		most = min(most, max(c.readTrip, lease.Beat))
+	}
 	return min(cmp.Or(c.w.Health.Lag(node), c.lastTrip, most), most)
 }
 

@@ -14,7 +14,7 @@ func (ws *writes) fastStream() uint64 { return ws.stream + 1 }
 
 // overtakeWithLast arranges that for the last proposal.
 func (ws *writes) overtakeWithLast() {
-	ws.overtaking = append(ws.overtaking, ws.first+uint64(len(ws.queue))-1)
+	ws.overtaking = append(ws.overtaking, ws.end()-1)
 }
 
 func (ws *writes) sendOvertaking() {

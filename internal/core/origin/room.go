@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/core/world"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/model/request"
 )
@@ -13,23 +14,34 @@ import (
 // many rounds. Here other sources' writes pass them. A source's own stay in order.
 // Large writes wait here likewise, for room in the lanes.
 type roomQueue struct {
+	w       *world.World
+	view    *view
+	backlog *backlog // only read
+
 	named   int // bytes, by the undecided writes in the queue of proposals
 	waiting []*request.Request
 	sources map[int64]int // how many of those each has
 }
 
-func (ws *writes) fits(req *request.Request) bool {
-	due := ws.cancelling && ws.inBacklog(req) // it is cancelled if the lanes have no room
-	return (req.ResponseRoom == 0 || ws.room.named < window) && (due || !ws.waitsForLanes(req))
+// count adds req to the writes that take room, if n is 1. If it is -1, it takes req out.
+func (q *roomQueue) count(req *request.Request, n int32) {
+	if req.Kind == request.Write {
+		q.named += int(n * req.ResponseRoom)
+		q.countLarge(req, n)
+	}
 }
 
-func (ws *writes) nextFits() bool { return len(ws.room.waiting) > 0 && ws.fits(ws.room.waiting[0]) }
+func (q *roomQueue) fits(req *request.Request) bool {
+	due := q.backlog.cancels(req) // it is cancelled if the lanes have no room
+	return (req.ResponseRoom == 0 || q.named < window) && (due || !q.waitsForLanes(req))
+}
+
+func (q *roomQueue) nextFits() bool { return len(q.waiting) > 0 && q.fits(q.waiting[0]) }
 
 // holds reports whether req has to wait, and if so keeps it.
-func (ws *writes) holds(req *request.Request) bool {
-	q := &ws.room
+func (q *roomQueue) holds(req *request.Request) bool {
 	mayPass := len(q.waiting) == 0 || q.sources[req.Source] == 0 && !large(req) && (req.ResponseRoom == 0 || q.largeIsNext())
-	if req.Kind != request.Write || mayPass && ws.fits(req) {
+	if req.Kind != request.Write || mayPass && q.fits(req) {
 		return false
 	}
 	if len(q.waiting) == 0 {
@@ -77,7 +89,7 @@ func (q *roomQueue) forget(req *request.Request) {
 
 // proposeWaiting proposes the writes for which there is room now.
 func (ws *writes) proposeWaiting() {
-	for q := &ws.room; ws.nextFits(); {
+	for q := &ws.room; q.nextFits(); {
 		req := q.waiting[0]
 		q.waiting[0], q.waiting = nil, q.waiting[1:]
 		q.forget(req)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/core/world"
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/model/request"
@@ -27,6 +28,18 @@ const (
 	stuckBatch = 8
 )
 
+// A purger does that. It changes no proposal: the answers to its questions decide them.
+type purger struct {
+	w       *world.World
+	view    *view
+	stream  uint64
+	held    *proposals // only read
+	backlog *backlog   // only read
+
+	silence silence
+	purge   purge
+}
+
 // A silence is a time in which the leader could be reached, and nothing came from it through a data lane.
 type silence struct {
 	since   time.Duration
@@ -41,35 +54,42 @@ type purge struct {
 	more bool   // the latest batch was full of them
 }
 
-func (ws *writes) endSilence() { ws.silence = silence{since: ws.w.Now.Running} }
+func (pg *purger) endSilence() { pg.silence = silence{since: pg.w.Now.Running} }
 
-// cancelStuck is called at each tick, and when its last batch has been answered.
-func (ws *writes) cancelStuck() {
-	v := ws.view
-	if v.Leader == 0 || v.Leader == ws.w.Self || ws.w.Since(v.alive) > ws.w.ElectionTimeout || ws.silence.since < v.elected {
-		ws.endSilence()
+func (pg *purger) tick(term uint64, route message.Route) {
+	if pg.w.Since(pg.purge.sent) >= pg.w.Tick()/2 {
+		pg.purge = purge{}
+		pg.cancelStuck(term, route)
 	}
-	limit := max(stuckTimeouts*ws.w.ElectionTimeout, leastStuck)
+}
+
+// cancelStuck is called at each tick, and when its last batch has been answered. route leads to the leader of term.
+func (pg *purger) cancelStuck(term uint64, route message.Route) {
+	v := pg.view
+	if v.Leader == 0 || v.Leader == pg.w.Self || pg.w.Since(v.alive) > pg.w.ElectionTimeout || pg.silence.since < v.elected {
+		pg.endSilence()
+	}
+	limit := max(stuckTimeouts*pg.w.ElectionTimeout, leastStuck)
 	switch {
-	case ws.silence.resends >= stuckResends && ws.w.Since(ws.silence.since) >= limit:
-	case ws.cancelling && ws.cutoff > v.elected && v.Leader != ws.w.Self: // see cancelAgeing
-		limit = ws.w.Since(ws.cutoff)
-	case ws.cancelling && ws.w.Since(ws.silence.since) >= max(ws.w.ElectionTimeout, leastBacklogTimeout): // a backlog is due, and has no time for relays
-		limit = ws.w.Since(v.elected) - ws.w.ElectionTimeout/4
+	case pg.silence.resends >= stuckResends && pg.w.Since(pg.silence.since) >= limit:
+	case pg.backlog.cancelling && pg.backlog.cutoff > v.elected && v.Leader != pg.w.Self: // see cancelAgeing
+		limit = pg.w.Since(pg.backlog.cutoff)
+	case pg.backlog.cancelling && pg.w.Since(pg.silence.since) >= max(pg.w.ElectionTimeout, leastBacklogTimeout): // a backlog is due, and has no time for relays
+		limit = pg.w.Since(v.elected) - pg.w.ElectionTimeout/4
 	default:
 		return
 	}
-	ws.sendVoids(limit)
+	pg.sendVoids(limit, term, route)
 	var question *message.Question
-	for serial := ws.first; serial < ws.next; serial++ {
-		p := ws.at(serial)
+	for serial := pg.held.first; serial < pg.held.next; serial++ {
+		p := pg.held.at(serial)
 		if p == nil {
 			continue
 		}
 		if question == nil {
-			question = &message.Question{Stream: ws.stream, Term: p.term, Urgent: true}
+			question = &message.Question{Stream: pg.stream, Term: p.term, Urgent: true}
 		}
-		if p.term != question.Term || len(question.Subjects) == stuckBatch || ws.w.Since(p.arrived) < limit {
+		if p.term != question.Term || len(question.Subjects) == stuckBatch || pg.w.Since(p.arrived) < limit {
 			break
 		}
 		subject := p.subject(serial)
@@ -77,29 +97,29 @@ func (ws *writes) cancelStuck() {
 		question.Subjects = append(question.Subjects, subject)
 	}
 	if question != nil && len(question.Subjects) > 0 {
-		ws.purge.sent = ws.w.Now.Running
-		ws.w.Send(v.group, ws.route, question)
+		pg.purge.sent = pg.w.Now.Running
+		pg.w.Send(v.group, route, question)
 	}
 }
 
 // sendVoids cancels the next few writes that have waited for limit.
 // The cancellations have a stream of their own, in which nothing waits for a forward that is missing.
-func (ws *writes) sendVoids(limit time.Duration) {
-	voids := &message.Forward{Stream: ^ws.stream, Term: ws.term, Prev: ws.purge.last, Urgent: true}
-	for serial := max(ws.first, ws.purge.last+1); serial < ws.next && len(voids.Proposals) < stuckBatch; serial++ {
-		p := ws.at(serial)
-		if p == nil || p.req.Kind != request.Write || p.term != ws.term {
+func (pg *purger) sendVoids(limit time.Duration, term uint64, route message.Route) {
+	voids := &message.Forward{Stream: ^pg.stream, Term: term, Prev: pg.purge.last, Urgent: true}
+	for serial := max(pg.held.first, pg.purge.last+1); serial < pg.held.next && len(voids.Proposals) < stuckBatch; serial++ {
+		p := pg.held.at(serial)
+		if p == nil || p.req.Kind != request.Write || p.term != term {
 			continue
 		}
-		if !p.sent || ws.w.Since(p.arrived) < limit {
+		if !p.sent || pg.w.Since(p.arrived) < limit {
 			break // the leader would take none for a write that had been passed over
 		}
 		voids.Proposals = append(voids.Proposals, message.Proposal{Serial: serial, ID: p.req.ID, Write: command.NewVoid(outcome.Cancelled), Since: p.req.Since})
-		ws.purge.last = serial
+		pg.purge.last = serial
 	}
-	ws.purge.more = len(voids.Proposals) == stuckBatch
+	pg.purge.more = len(voids.Proposals) == stuckBatch
 	if len(voids.Proposals) > 0 {
-		ws.w.Mark("write.stuck")
-		ws.w.Send(ws.view.group, ws.route, voids)
+		pg.w.Mark("write.stuck")
+		pg.w.Send(pg.view.group, route, voids)
 	}
 }

@@ -17,7 +17,9 @@ type draft struct {
 	*cluster.Map
 	weights []float64 // by data group
 	load    map[cluster.NodeID]float64
-	hosts   []cluster.NodeID // the nodes that may be given a replica, in order of ID
+	hosts   []cluster.NodeID // the nodes that may be given a replica; of equals, the first is chosen
+
+	slowdowns slowdowns
 }
 
 // leastGain is how far below its giver's load a move must leave its receiver. A move copies a
@@ -25,7 +27,9 @@ type draft struct {
 const leastGain = 0.5
 
 func newDraft(m *cluster.Map, v View) *draft {
-	return newWeightedDraft(m, v.replicaWeights(len(m.Groups)), v.Fit)
+	d := newWeightedDraft(m, v.replicaWeights(len(m.Groups)), v.Fit)
+	d.slowdowns = v.slowdowns()
+	return d
 }
 
 func newWeightedDraft(m *cluster.Map, weights []float64, fit func(cluster.NodeID) bool) *draft {
@@ -82,7 +86,7 @@ func (d *draft) zoneCost(g cluster.GroupID, from, to cluster.NodeID) int {
 }
 
 // bestHost returns the best node to take g's replica on from: in the emptiest
-// zone, with the data already if possible, and with the least load. It returns
+// zone, with the data already if possible, and with the least load for what its host leaves it. It returns
 // zero if there is none.
 func (d *draft) bestHost(g cluster.GroupID, from cluster.NodeID) (best cluster.NodeID) {
 	var lowest [3]float64
@@ -90,7 +94,7 @@ func (d *draft) bestHost(g cluster.GroupID, from cluster.NodeID) (best cluster.N
 		if d.intends(g, n) {
 			continue
 		}
-		cost := [3]float64{float64(d.crowding(g, n, from)), 1, d.load[n]}
+		cost := [3]float64{float64(d.crowding(g, n, from)), 1, d.load[n] * d.slowdowns.of(n)}
 		if _, ok := d.Group(g).Members.On(n); ok {
 			cost[1] = 0
 		}

@@ -29,11 +29,12 @@ const (
 // distance between those two marks is what keeps a steady load free of elections.
 // After replicas have moved, any imbalance counts once. Only the favoured [candidates] receive a group.
 // It waits while many disks are slow: an election takes four writes in a row.
-// And it gives nothing for balance to a node that is overloaded, which would serve the group no better.
+// And it gives nothing for balance to a node that is overloaded, unless its host is far better, or that would pass its [limit].
 //
 // Where nodes are weak, the balance may soon be upset again. Transfers for its sake are then rationed.
 type Balancer struct {
 	meters         []leaderMeter
+	limits         limits
 	last           time.Duration  // the previous call
 	uneven, vacant onset          // of the imbalance, and of one with a vacancy
 	receiver       cluster.NodeID // of the best transfer, at the previous call
@@ -47,13 +48,15 @@ type Balancer struct {
 func (b *Balancer) Transfers(m *cluster.Map, v View, now time.Duration) []Step {
 	if !b.started {
 		b.meters, b.last, b.started = make([]leaderMeter, len(m.Groups)), now, true
+		b.limits = limits{}
 	}
 	elapsed := now - b.last
 	b.last = now
-	strained := 0
+	strained, work := 0, map[cluster.NodeID]float64{}
 	for g := range b.meters {
 		seen := v.Group(cluster.GroupID(g))
-		moved := b.meters[g].update(seen, elapsed)
+		done, moved := b.meters[g].update(seen, elapsed)
+		work[seen.Leader] += float64(done)
 		b.replicasMoved = b.replicasMoved || moved
 		if seen.Lead.Strained {
 			strained++
@@ -63,7 +66,12 @@ func (b *Balancer) Transfers(m *cluster.Map, v View, now time.Duration) []Step {
 	ration := max(rationShare*float64(len(m.Groups)), 1)
 	b.spent = max(b.spent-ration*elapsed.Seconds()/rationPeriod.Seconds(), 0)
 	s := b.weigh(m, v)
-	rationed := v.anyWeak()
+	for _, node := range b.limits.update(m, v, work, now) {
+		if step, ok := s.relieve(node); ok {
+			return []Step{step}
+		}
+	}
+	rationed := v.anyWeak() || len(s.slowdowns) > 0
 	if rationed {
 		s.allowed = int(ration - b.spent)
 	}
@@ -116,9 +124,9 @@ func (b *Balancer) Successors(m *cluster.Map, v View) [][]cluster.NodeID {
 	for _, g := range heaviestFirst(s.weights) {
 		l := s.groups[g]
 		nodes := slices.DeleteFunc(l.nodes, func(n cluster.NodeID) bool { return n == l.leader })
-		load := func(n cluster.NodeID) float64 { return s.nodes[n] + inherited[inheritance{l.leader, n}] }
+		load := func(n cluster.NodeID) float64 { return s.load(n, inherited[inheritance{l.leader, n}]+s.weights[g]) }
 		slices.SortStableFunc(nodes, func(a, b cluster.NodeID) int {
-			return cmp.Or(cmp.Compare(l.rank(a), l.rank(b)), cmp.Compare(load(a), load(b)))
+			return cmp.Or(cmp.Compare(l.rank(a), l.rank(b)), s.compareFit(a, b, int(g)), cmp.Compare(load(a), load(b)))
 		})
 		successors[g] = nodes
 		if len(nodes) > 0 {
@@ -135,14 +143,15 @@ type leaderMeter struct {
 	epoch  uint64 // of the members
 }
 
-// update reports whether the group's members have changed.
-func (t *leaderMeter) update(g *GroupView, elapsed time.Duration) (moved bool) {
+// update returns the leader's work since the last call, and whether the group's members have changed.
+func (t *leaderMeter) update(g *GroupView, elapsed time.Duration) (done uint64, moved bool) {
 	if g.Leader != 0 && g.Leader == t.leader {
+		done = g.Lead.Work - min(t.work, g.Lead.Work)
 		t.advance(g.Lead.Work, elapsed)
 	}
 	moved = elapsed > 0 && t.epoch != g.Members.Epoch
 	t.leader, t.work, t.epoch = g.Leader, g.Lead.Work, g.Members.Epoch
-	return moved
+	return done, moved
 }
 
 // A scale weighs each node's leaderships.
@@ -153,6 +162,11 @@ type scale struct {
 	weights []float64 // by group
 	nodes   map[cluster.NodeID]float64
 	slack   float64
+
+	rates     []float64                  // of work, by group
+	work      map[cluster.NodeID]float64 // their sums, by leader
+	limits    limits
+	slowdowns slowdowns
 
 	moved, allowed int // groups, for balance alone
 }
@@ -175,6 +189,8 @@ func (b *Balancer) weigh(m *cluster.Map, v View) *scale {
 	}
 	weights, loaded := weigh(len(rates), measure{rates, idleRate})
 	s := &scale{m: m, v: v, weights: weights, nodes: map[cluster.NodeID]float64{}, slack: noise, allowed: len(weights)}
+	s.rates, s.work, s.limits = rates, map[cluster.NodeID]float64{}, b.limits
+	s.slowdowns = v.slowdowns()
 	overloaded := v.overloaded(rates)
 	for g := range weights {
 		id := cluster.GroupID(g)
@@ -182,10 +198,13 @@ func (b *Balancer) weigh(m *cluster.Map, v View) *scale {
 		l.receivers = slices.DeleteFunc(l.favoured(), func(n cluster.NodeID) bool { return l.rank(n) > l.rank(l.leader) })
 		l.misplaced = len(l.receivers) > 0 && l.rank(l.receivers[0]) < l.rank(l.leader)
 		if !l.misplaced {
-			l.receivers = slices.DeleteFunc(l.receivers, overloaded)
+			l.receivers = slices.DeleteFunc(l.receivers, func(n cluster.NodeID) bool {
+				return overloaded(n) && !s.slowdowns.farBetter(n, l.leader)
+			})
 		}
 		s.groups = append(s.groups, l)
 		s.nodes[l.leader] += weights[g]
+		s.work[l.leader] += rates[g]
 	}
 	if loaded && !b.replicasMoved {
 		s.slack = tolerance * max(1, float64(len(m.Groups))/float64(len(m.Nodes)))
@@ -207,7 +226,7 @@ func (v View) overloaded(rates []float64) func(cluster.NodeID) bool {
 }
 
 // hasVacancy reports whether a node leads less than half of its share, as one does that is lost or has just come back.
-// One that could lead, and is favoured for no group, has no share.
+// One that could lead, and is favoured for no group, has no share. Nor has one with a slowdown.
 func (s *scale) hasVacancy() bool {
 	able, favoured := map[cluster.NodeID]bool{}, map[cluster.NodeID]bool{}
 	for _, l := range s.groups {
@@ -217,7 +236,7 @@ func (s *scale) hasVacancy() bool {
 	}
 	share := float64(len(s.m.Groups)) / float64(len(s.m.Nodes))
 	return slices.ContainsFunc(s.m.Nodes, func(n cluster.Node) bool {
-		return s.nodes[n.ID] < share/2 && (favoured[n.ID] || !able[n.ID])
+		return s.nodes[n.ID] < share/2 && s.slowdowns.of(n.ID) == 1 && (favoured[n.ID] || !able[n.ID])
 	})
 }
 
@@ -225,20 +244,28 @@ func (s *scale) hasVacancy() bool {
 // where its giver was, and by how much. A lower rank counts as more than all weights together.
 func (s *scale) bestTransfer() (best Step, gain float64) {
 	for g, l := range s.groups {
-		if l.leader == 0 || !s.v.Fit(l.leader) || !l.misplaced && s.moved >= s.allowed {
+		if l.leader == 0 || !s.v.Fit(l.leader) {
 			continue
 		}
 		for _, to := range l.receivers {
-			gap := s.nodes[l.leader] - s.nodes[to] - s.weights[g]
-			if l.misplaced {
-				gap += 3 * float64(len(s.groups))
+			if s.isRationed(l, to) && s.moved >= s.allowed {
+				continue
 			}
-			if gap > gain {
+			gap := s.load(l.leader, 0) - s.load(to, s.weights[g])
+			if l.misplaced {
+				gap += 3 * float64(len(s.groups)) * mostSlowdown
+			}
+			if gap > gain && s.fits(to, g) {
 				best, gain = Step{Group: cluster.GroupID(g), Node: to}, gap
 			}
 		}
 	}
 	return best, gain
+}
+
+// isRationed reports whether a transfer is for balance alone.
+func (s *scale) isRationed(l leadership, to cluster.NodeID) bool {
+	return !l.misplaced && !s.slowdowns.farBetter(to, l.leader)
 }
 
 func (s *scale) level() (steps []Step) {
@@ -250,8 +277,10 @@ func (s *scale) level() (steps []Step) {
 		l := &s.groups[step.Group]
 		s.nodes[l.leader] -= s.weights[step.Group]
 		s.nodes[step.Node] += s.weights[step.Group]
+		s.work[l.leader] -= s.rates[step.Group]
+		s.work[step.Node] += s.rates[step.Group]
 		l.receivers = nil
-		if !l.misplaced {
+		if s.isRationed(*l, step.Node) {
 			s.moved++
 		}
 		steps = append(steps, step)

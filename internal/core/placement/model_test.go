@@ -21,6 +21,9 @@ type model struct {
 	work     map[cluster.GroupID]uint64
 	sick     cluster.NodeID
 	behind   cluster.NodeID // its replica of group 0 is
+
+	bottleneck func(cluster.NodeID) bool    // nil for none
+	stolen     func(cluster.NodeID) float64 // likewise
 }
 
 // newModel founds a cluster with a node in each of zones, named n1, n2…
@@ -39,7 +42,7 @@ func newModel(t *testing.T, zones []string, groups, replicas int) *model {
 		first, _ := g.Members.ByID(election.Favourite(id, g.Members))
 		g.Leader, g.Term = first.Node, 1
 	}
-	return &model{t, m, map[cluster.NodeID]bool{}, false, nil, map[cluster.GroupID]uint64{}, 0, 0}
+	return &model{t, m, map[cluster.NodeID]bool{}, false, nil, map[cluster.GroupID]uint64{}, 0, 0, nil, nil}
 }
 
 func unzoned(nodes int) []string { return make([]string, nodes) }
@@ -81,7 +84,10 @@ func (c *model) reports() (reports []Report) {
 		if c.down[n.ID] {
 			continue
 		}
-		report := Report{Node: n.ID}
+		report := Report{Node: n.ID, Bottleneck: c.bottleneck != nil && c.bottleneck(n.ID)}
+		if c.stolen != nil {
+			report.Stolen = c.stolen(n.ID)
+		}
 		if n.ID == c.sick {
 			report.Trouble = "disk is nearly full"
 		}

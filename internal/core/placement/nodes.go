@@ -39,6 +39,9 @@ func Found(name string, nodes []cluster.Node, groups, replicas int) (*cluster.Ma
 
 	equal, _ := weigh(groups)
 	d := newWeightedDraft(m, equal, func(cluster.NodeID) bool { return true })
+	if len(nodes)%replicas == 0 {
+		d.alternateZones()
+	}
 	for _, g := range d.GroupIDs() {
 		for range replicas {
 			d.swap(g, 0, d.bestHost(g, 0))
@@ -54,6 +57,17 @@ func Found(name string, nodes []cluster.Node, groups, replicas int) (*cluster.Ma
 		d.Group(g).Members = cluster.Founders(nodes)
 	}
 	return d.Map, nil
+}
+
+// alternateZones puts the hosts in an order in which the zones take turns. Groups then fill them in runs of the
+// same nodes, so each node has few peers, and a client needs one home in each run. See journal 318.
+func (d *draft) alternateZones() {
+	place, inZone := map[cluster.NodeID]int{}, map[string]int{}
+	for _, n := range d.Nodes {
+		place[n.ID] = inZone[n.Zone]
+		inZone[n.Zone]++
+	}
+	slices.SortStableFunc(d.hosts, func(a, b cluster.NodeID) int { return place[a] - place[b] })
 }
 
 // firstLeaders chooses a leader for each group, so that a [Balancer] has nothing to do.

@@ -22,6 +22,19 @@ func TestFoundSpreadsReplicasAndLeaders(t *testing.T) {
 	}
 }
 
+func TestANodeOfFifteenHasFourPeersInWhateverOrderTheZonesAreNamed(t *testing.T) {
+	for _, zones := range []string{"abcabcabcabcabc", "aaaaabbbbbccccc", "ccbbaaabcabccba"} {
+		c := newModel(t, strings.Split(zones, ""), 64, 5)
+		sets := map[string]bool{}
+		for _, g := range c.m.Groups {
+			sets[fmt.Sprint(g.Intended)] = true
+		}
+		if len(sets) != 3 || c.mostInOneZone() != 2 {
+			t.Errorf("%s: the groups are on %v, with up to %d in a zone", zones, sets, c.mostInOneZone())
+		}
+	}
+}
+
 func TestZones(t *testing.T) {
 	c := newModel(t, strings.Split("aaabbbccc", ""), 64, 5)
 	if most, spread := c.mostInOneZone(), c.spread(replicaOn); most != 2 || spread > 1 {

@@ -2,6 +2,7 @@ package rejoin
 
 import (
 	"errors"
+	"time"
 
 	"github.com/tallyhoe/verdict/internal/core/disk"
 	"github.com/tallyhoe/verdict/internal/core/message"
@@ -22,6 +23,7 @@ type Self struct {
 	witnessed message.EntryID // the latest barrier heard of while in doubt
 	proof     Proof           // the replica's part of its node's sync mark
 	clocks    clocks
+	stalled   time.Duration // see [Self.Stalled]
 }
 
 // NewSelf returns the doubt about a replica that starts from saved.

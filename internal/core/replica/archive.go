@@ -4,6 +4,8 @@ import (
 	"maps"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/tallyhoe/verdict/internal/core/archive"
 	"github.com/tallyhoe/verdict/internal/core/message"
 )
@@ -41,13 +43,13 @@ func (r *Replica) follows(after message.EntryID) bool {
 	return after.Index != 0 && after.Index <= r.sm.Applied.Index && r.log.id(after.Index) == after
 }
 
-// RunAfter copies about so many bytes of the applied entries that follow after. The run is empty if the log lacks them.
-func (r *Replica) RunAfter(after message.EntryID, bytes int) archive.Run {
+// AppliedAfter returns about so many bytes of the applied entries that follow after, unless the log lacks them. They never change.
+func (r *Replica) AppliedAfter(after message.EntryID, bytes int) []*raftpb.Entry {
 	if !r.follows(after) {
-		return archive.Run{}
+		return nil
 	}
 	entries, _ := r.log.Entries(after.Index+1, r.sm.Applied.Index+1, uint64(bytes)) // the log reaches that far back
-	return archive.NewRun(r.group, after, entries)
+	return entries
 }
 
 // BeginCut is a leader's part in the first round of an archive's cut. It pauses for at most d, and returns [Replica.LeaderTail].

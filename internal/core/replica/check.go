@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"github.com/tallyhoe/verdict/internal/core/grouptime"
 	"github.com/tallyhoe/verdict/internal/core/message"
 	"github.com/tallyhoe/verdict/internal/core/readindex"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
@@ -8,43 +9,53 @@ import (
 
 // This file has a leader's checks, by which a majority confirms a round of reads.
 
+// A checker sends those checks for one term, and tells the reads which rounds are confirmed.
+type checker struct {
+	view
+	net   *messenger
+	time  *grouptime.Keeper // only read
+	reads *reads
+
+	poll    readindex.Poll
+	checked checkHeader // to which the poll's editions belong
+}
+
 // A checkHeader is what a leader's checks say besides their term. An edition stands only for a yes to the same.
 type checkHeader struct {
 	generation cluster.Generation
 	digest     uint64
 }
 
-// poll does the work of Raft's ReadIndex, which costs a heartbeat to every follower.
-func (r *Replica) poll(number uint64) {
-	l := r.lead
-	r.forgetOtherEditions()
+// open begins a round, in place of Raft's ReadIndex, which costs a heartbeat to every follower. expiry is the proposer's.
+func (c *checker) open(number, expiry uint64) {
+	c.forgetOtherEditions()
 	// Do not show a key whose time is known to be up. That entry is of this term, and so
 	// also follows all that earlier leaders have committed, which a new one's commit index may not.
-	round := readindex.Round{Number: number, Index: max(r.state.Commit, l.proposer.expiry)}
-	nodes, byNode := make([]cluster.NodeID, 0, 8), r.w.ChecksNodes()
-	for m := range r.sm.Members.Voters() {
+	round := readindex.Round{Number: number, Index: max(c.state.Commit, expiry)}
+	nodes, byNode := make([]cluster.NodeID, 0, 8), c.w.ChecksNodes()
+	for m := range c.sm.Members.Voters() {
 		switch {
-		case m.Replica == r.id:
-			l.poll.Ack(r.id, number, 0, 0)
-		case byNode && l.poll.NodeSpeaksFor(m.Replica):
+		case m.Replica == c.id:
+			c.poll.Ack(c.id, number, 0, 0)
+		case byNode && c.poll.NodeSpeaksFor(m.Replica):
 			nodes = append(nodes, m.Node)
 		default:
-			r.net.send(m.Node, &message.LeaderCheck{To: m.Replica, Term: r.state.Term, Round: number})
+			c.net.send(m.Node, &message.LeaderCheck{To: m.Replica, Term: c.state.Term, Round: number})
 		}
 	}
 	if len(nodes) > 0 {
-		round.NodeCheck = r.w.NodeChecks.Ask(nodes)
+		round.NodeCheck = c.w.NodeChecks.Ask(nodes)
 	}
-	l.poll.Open(round)
+	c.poll.Open(round)
 	if len(nodes) == 0 { // it may be the only voter
-		r.confirmRounds()
+		c.confirmRounds()
 	}
 }
 
-func (r *Replica) forgetOtherEditions() {
-	if now := (checkHeader{r.state.Generation, r.net.introductions.digest}); now != r.lead.checked {
-		r.lead.checked = now
-		r.lead.poll.ForgetEditions()
+func (c *checker) forgetOtherEditions() {
+	if now := (checkHeader{c.state.Generation, c.net.introductions.digest}); now != c.checked {
+		c.checked = now
+		c.poll.ForgetEditions()
 	}
 }
 
@@ -63,51 +74,51 @@ func (r *Replica) Responder(generation cluster.Generation) readindex.Responder {
 	return readindex.Responder{Node: r.w.Self, Generation: generation, Replica: r.id, Term: r.state.Term, Digest: r.net.introductions.digest}
 }
 
-func (r *Replica) receiveLeaderCheckResp(m *message.Message, v *message.LeaderCheckResp) {
-	if r.lead == nil || v.Term != r.state.Term {
+func (c *checker) receive(m *message.Message, v *message.LeaderCheckResp) {
+	if v.Term != c.state.Term {
 		return
 	}
-	r.forgetOtherEditions()
+	c.forgetOtherEditions()
 	edition := v.Edition
-	if r.lead.checked != (checkHeader{m.Generation, m.Digest}) {
+	if c.checked != (checkHeader{m.Generation, m.Digest}) {
 		edition = 0
 	}
-	r.lead.poll.Ack(v.To, v.Round, m.From, edition)
-	r.confirmRounds()
+	c.poll.Ack(v.To, v.Round, m.From, edition)
+	c.confirmRounds()
 }
 
-func (r *Replica) confirmRounds() {
+func (c *checker) confirmRounds() {
 	for {
-		round, ok := r.lead.poll.Confirmed(r.sm.Members)
+		round, ok := c.poll.Confirmed(c.sm.Members)
 		if !ok {
 			return
 		}
-		r.reads.confirm(round.Number, round.Index, r.time.Stopwatch.Now())
+		c.reads.confirm(round.Number, round.Index, c.time.Stopwatch.Now())
 	}
 }
 
 // AwaitsNodes reports whether an answer to a node check may give Flush something to do.
-func (r *Replica) AwaitsNodes() bool {
-	return r.lead != nil && r.reads.queue.Len() > 0 && r.lead.poll.AwaitsNodes()
-}
+func (r *Replica) AwaitsNodes() bool { return r.lead != nil && r.lead.checker.awaitsNodes() }
+
+func (c *checker) awaitsNodes() bool { return c.reads.queue.Len() > 0 && c.poll.AwaitsNodes() }
 
 // nodesHaveAnswered reports whether the answers to node checks have confirmed a round, or call for another.
-func (r *Replica) nodesHaveAnswered() bool {
-	if !r.AwaitsNodes() {
+func (c *checker) nodesHaveAnswered() bool {
+	if !c.awaitsNodes() {
 		return false
 	}
-	r.forgetOtherEditions()
-	return r.lead.poll.HearNodes(r.w.NodeChecks, &r.sm.Members)
+	c.forgetOtherEditions()
+	return c.poll.HearNodes(c.w.NodeChecks, &c.sm.Members)
 }
 
-func (r *Replica) hearNodes() {
-	if !r.nodesHaveAnswered() {
+func (c *checker) hearNodes() {
+	if !c.nodesHaveAnswered() {
 		return
 	}
-	retry := r.lead.poll.TakeNews(r.w.NodeChecks)
-	r.confirmRounds()
+	retry := c.poll.TakeNews(c.w.NodeChecks)
+	c.confirmRounds()
 	if retry {
-		r.w.Mark("check.node-changed")
-		r.reads.queue.Retry()
+		c.w.Mark("check.node-changed")
+		c.reads.queue.Retry()
 	}
 }

@@ -4,15 +4,21 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/core/kv"
+	"github.com/tallyhoe/verdict/internal/core/machine"
 	"github.com/tallyhoe/verdict/internal/core/message"
 )
 
-// A cut is the state at one entry, kept for a backup that has all groups at the same instant.
-type cut struct {
+// A Cut is the state at one entry, kept for a backup that has all groups at the same instant.
+type Cut struct {
+	sm *machine.Machine
+
 	at     message.EntryID // zero if none is wanted
 	source *kv.Snapshot    // nil until that entry is applied
 	slack  int64           // the state's memory beyond its contents, at that time
 }
+
+// Cut returns the replica's only cut.
+func (r *Replica) Cut() *Cut { return &r.cut }
 
 // LeaderTail returns the last entry of the log, or zero unless the replica leads.
 func (r *Replica) LeaderTail() message.EntryID {
@@ -37,47 +43,47 @@ func (r *Replica) Pause(d time.Duration) {
 	p.resumes, p.pauses = now+d, p.pauses+d
 }
 
-func (r *Replica) paused() bool { return r.w.Now.Running < r.lead.proposer.resumes }
+func (p *proposer) paused() bool { return p.w.Now.Running < p.resumes }
 
-// KeepCut has the replica keep its state as of the entry at, and no other. It keeps none if it is already past that entry.
-func (r *Replica) KeepCut(at message.EntryID) {
-	if r.cut.at == at {
+// Keep keeps the state as of the entry at, and no other. It keeps none if the replica is already past that entry.
+func (c *Cut) Keep(at message.EntryID) {
+	if c.at == at {
 		return
 	}
-	if r.cut.source != nil {
-		r.cut.source.Close()
+	if c.source != nil {
+		c.source.Close()
 	}
-	r.cut = cut{at: at}
-	r.reachCut()
+	*c = Cut{sm: c.sm, at: at}
+	c.reach()
 }
 
-func (r *Replica) reachCut() {
-	if r.sm.Applied == r.cut.at && r.cut.at.Index != 0 && r.cut.source == nil {
-		r.cut.source, r.cut.slack = r.sm.KV.Snapshot(), r.slack()
+func (c *Cut) reach() {
+	if c.sm.Applied == c.at && c.at.Index != 0 && c.source == nil {
+		c.source, c.slack = c.sm.KV.Snapshot(), c.slackNow()
 	}
 }
 
-func (r *Replica) slack() int64 {
-	stats := r.sm.KV.Stats()
+func (c *Cut) slackNow() int64 {
+	stats := c.sm.KV.Stats()
 	return stats.Reserved - stats.Bytes
 }
 
-// CutBytes estimates the memory that the cut keeps from being freed.
-func (r *Replica) CutBytes() int64 {
-	if r.cut.source == nil || r.cut.source.Closed() {
+// Bytes estimates the memory that the cut keeps from being freed.
+func (c *Cut) Bytes() int64 {
+	if c.source == nil || c.source.Closed() {
 		return 0
 	}
-	return max(r.slack()-r.cut.slack, 0)
+	return max(c.slackNow()-c.slack, 0)
 }
 
-// TakeCut hands over the state that was kept as of at. If there is none, it reports whether one may yet come.
-func (r *Replica) TakeCut(at message.EntryID) (source *kv.Snapshot, later bool) {
-	if r.cut.at != at {
+// Take hands over the state that was kept as of at. If there is none, it reports whether one may yet come.
+func (c *Cut) Take(at message.EntryID) (source *kv.Snapshot, later bool) {
+	if c.at != at {
 		return nil, false
 	}
-	if r.cut.source == nil {
-		return nil, r.sm.Applied.Index < at.Index
+	if c.source == nil {
+		return nil, c.sm.Applied.Index < at.Index
 	}
-	source, r.cut = r.cut.source, cut{}
+	source, *c = c.source, Cut{sm: c.sm}
 	return source, false
 }

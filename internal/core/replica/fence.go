@@ -53,7 +53,7 @@ func (r *Replica) foldFences() {
 
 // acksUnknownFence reports whether a reply acknowledges a fence that its sender has not heard of, as after a fetch.
 // The leader's next append tells it.
-func (r *Replica) acksUnknownFence(in *message.Raft) bool {
-	held := message.EntryID{Term: r.state.Term, Index: in.Msg.GetIndex()}
-	return isAck(in.Msg) && r.lead.gate.HasFenceIn(in.Fences, held)
+func (l *leadership) acksUnknownFence(in *message.Raft) bool {
+	held := message.EntryID{Term: l.state.Term, Index: in.Msg.GetIndex()}
+	return isAck(in.Msg) && l.gate.HasFenceIn(in.Fences, held)
 }

@@ -36,8 +36,8 @@ func (l *log) fingerprint(index uint64) uint64 {
 }
 
 // addFingerprint gives an append or an acknowledgement the fingerprint of the entry that it names.
-func (r *Replica) addFingerprint(m *raftpb.Message) *raftpb.Message {
-	m.RejectHint = new(r.log.fingerprint(m.GetIndex()))
+func (l *log) addFingerprint(m *raftpb.Message) *raftpb.Message {
+	m.RejectHint = new(l.fingerprint(m.GetIndex()))
 	return m
 }
 
@@ -122,12 +122,12 @@ func (r *Replica) dispute(d message.Differs) {
 }
 
 // settleDisputes stops the members that the group has gone on without. If that order is lost, they are found out again.
-func (r *Replica) settleDisputes() {
-	r.lead.disputed = slices.DeleteFunc(r.lead.disputed, func(d dispute) bool {
-		if r.state.Commit >= d.entry {
-			r.net.send(r.net.nodeOf(d.Replica), &d.Differs)
+func (l *leadership) settleDisputes() {
+	l.disputed = slices.DeleteFunc(l.disputed, func(d dispute) bool {
+		if l.state.Commit >= d.entry {
+			l.net.send(l.net.nodeOf(d.Replica), &d.Differs)
 		}
-		return r.state.Commit >= d.entry
+		return l.state.Commit >= d.entry
 	})
 }
 

@@ -33,7 +33,7 @@ func (r *Replica) takePlainAppend(m *raftpb.Message) bool {
 
 	m.Type, m.From, m.To = &appendResponse, m.To, m.From
 	m.Index, m.LogTerm, m.Commit, m.Entries = last.Index, last.Term, nil, nil
-	r.writes.afterwards(r.addFingerprint(m))
+	r.writes.afterwards(r.log.addFingerprint(m))
 	return true
 }
 

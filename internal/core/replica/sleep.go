@@ -82,7 +82,7 @@ func (r *Replica) Calm() bool {
 		return r.leader.sleep.holds(r.w) && r.heardLately(r.leader.id, r.leader.heard)
 	}
 	last := r.log.last().Index
-	if r.sm.Applied.Index < last || r.sm.KV.VersionsAhead() || r.paused() || !r.HearsFollowers() {
+	if r.sm.Applied.Index < last || r.sm.KV.VersionsAhead() || r.lead.proposer.paused() || !r.HearsFollowers() {
 		return false
 	}
 	informed := r.lead.peers.everyFollower(func(p *peer) bool { return p.sleep.commit == last && p.match == last })

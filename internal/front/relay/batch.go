@@ -110,6 +110,7 @@ func Fill[T any](out *settle.Request[T], b *Batch) {
 		if r.ID.IsZero() {
 			out.ID = b.up.Dates.NewID(b.group, b.sent)
 		}
+		out.Patient = b.up.Patient && !hasID(r) && !slices.ContainsFunc(b.reqs, hasID)
 		if r.Lease.Held() {
 			out.Lease = b
 		}

@@ -152,6 +152,8 @@ func (l *line) skipFromWrite() {
 
 func isWrite(r *request.Request) bool { return r.Kind == request.Write }
 
+func hasID(r *request.Request) bool { return !r.ID.IsZero() }
+
 // The limits of a batch of several requests.
 const (
 	MaxParts      = 1024

@@ -22,6 +22,8 @@ func (l *line) overdueAt(now time.Duration) func(*request.Request) bool {
 			return false
 		case r.Came < l.cutoff:
 			return true
+		case l.batch.up.Patient && !hasID(r):
+			return false
 		case r.FailFast:
 			return now-r.Came > timeout*5/4
 		}

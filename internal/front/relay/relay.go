@@ -21,6 +21,10 @@ type Relay struct {
 	Timeout time.Duration
 	Counts  *Counts
 
+	// Patient gives a write without an ID its whole Timeout, even if an election catches it. It is for
+	// programs that were written for Redis, which send nothing again after a refusal.
+	Patient bool
+
 	rounds rounds
 	tables [64]lineTable // by source
 }

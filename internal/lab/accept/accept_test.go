@@ -51,6 +51,7 @@ func TestEachBarCanBeMissed(t *testing.T) {
 		"nothing refused":   func(r *Report, _, _ *FaultReport) { r.Refused = 1 },
 		"no verdict late":   func(r *Report, _, _ *FaultReport) { r.Late = 1 },
 		"p99 within 25":     func(r *Report, _, _ *FaultReport) { r.P99, r.FloorP99 = 26, never },
+		"the archive":       func(r *Report, _, _ *FaultReport) { r.ArchiveLag = 2001 },
 		"writes settle":     func(_ *Report, cut, _ *FaultReport) { cut.Slowest.Write = 201 },
 		"at most doubles":   func(_ *Report, cut, _ *FaultReport) { cut.OthersDuring = 21 },
 		"pending holds":     func(_ *Report, cut, _ *FaultReport) { cut.Burst.Committed-- },
@@ -95,5 +96,35 @@ func TestStepsAreThoseOfTheBurstAlone(t *testing.T) {
 	})
 	if len(steps) != 2 || steps[0].What != "sent to s1" || steps[0].Count != 2 || steps[1].What != "asked s2" {
 		t.Errorf("got %+v", steps)
+	}
+}
+
+func TestAPhaseNamesItsTail(t *testing.T) {
+	began, finished := time.Now(), map[string]time.Time{"dead": {}}
+	for i := range 20 {
+		finished[generatorName(i)] = began.Add(time.Duration(20-i) * time.Second)
+	}
+	if got, want := newPhase("p", began, finished), (Phase{"p", 10, 18, 20, "g0"}); got != want {
+		t.Errorf("got %v, want %v", got, want)
+	}
+}
+
+func TestTheArchivesLagIsItsWorstMomentInTheSale(t *testing.T) {
+	run := &Run{Start: time.Unix(1000, 0), Setup: time.Minute, Length: 10 * time.Second}
+	cuts := func(seconds ...int) (events []event) {
+		for _, s := range seconds {
+			asked := run.At(time.Duration(s) * time.Second)
+			events = append(events, event{At: asked.Add(100 * time.Millisecond), Cut: asked.UnixMilli()})
+		}
+		return events
+	}
+	for want, events := range map[time.Duration][]event{
+		3100 * time.Millisecond: cuts(-50, -1, 1, 4, 6, 8, 10, 30),
+		7 * time.Second:         cuts(-1, 1, 3),
+		70 * time.Second:        nil,
+	} {
+		if got := archiveLag(run, events); got != want {
+			t.Errorf("got %v, want %v", got, want)
+		}
 	}
 }

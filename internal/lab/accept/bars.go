@@ -12,8 +12,9 @@ import (
 )
 
 const (
-	p99Limit    impact.Millis = 25 // or twice the floor's
-	settleLimit impact.Millis = 200
+	p99Limit     impact.Millis = 25 // or twice the floor's
+	settleLimit  impact.Millis = 200
+	archiveLimit impact.Millis = 2000
 
 	// lateVerdict counts from when a write fell due, so it is stricter than the promise, which counts from an election.
 	lateVerdict = 2 * local.DefaultElectionTimeout
@@ -53,6 +54,9 @@ func (r *Report) judge() {
 		}
 		r.require("no verdict late", r.Late == 0, "%s took over %v", load.Commas(r.Late), lateVerdict)
 		r.require(fmt.Sprintf("p99 within %v ms", limit), r.P99 <= limit, "%v", r.P99)
+	}
+	if r.ArchiveLag > 0 {
+		r.require(fmt.Sprintf("the archive is within %v ms", archiveLimit), r.ArchiveLag <= archiveLimit, "%v", r.ArchiveLag)
 	}
 	for i := range r.Faults {
 		r.judgeFault(&r.Faults[i])

@@ -5,6 +5,7 @@ import (
 	"compress/gzip"
 	"encoding/json"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -97,6 +98,15 @@ func (r *records) results() (parts map[string]*load.Result, failures []error) {
 }
 
 func readResult(path string) (*load.Result, error) {
+	text, err := readCompressed(path)
+	if err != nil {
+		return nil, err
+	}
+	part := new(load.Result)
+	return part, json.Unmarshal(text, part)
+}
+
+func readCompressed(path string) ([]byte, error) {
 	packed, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
@@ -105,8 +115,7 @@ func readResult(path string) (*load.Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	part := new(load.Result)
-	return part, json.NewDecoder(text).Decode(part)
+	return io.ReadAll(text)
 }
 
 func (r *records) generatorFiles(pattern string) (paths []string) {

@@ -34,7 +34,7 @@ func generate(ctx context.Context, p *part, me int) error {
 		return err
 	}
 	defer log.Close()
-	fmt.Fprintf(log, "ready after %.1f s\n", time.Since(r.nodesStart()).Seconds())
+	p.note(event{Ready: true})
 	var result bytes.Buffer
 	bench := p.command(ctx, me, benchArgs(p, me)...)
 	bench.Stdout, bench.Stderr = &result, log

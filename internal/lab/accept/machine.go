@@ -101,7 +101,7 @@ func (m *Machine) roles() map[string]role {
 		roles[generatorName(i)] = func(ctx context.Context, p *part) error { return generate(ctx, p, i) }
 	}
 	if m.Self == m.Operator {
-		roles[operatorName] = operate
+		roles[operatorName] = func(ctx context.Context, p *part) error { return operate(ctx, p, m.Data) }
 	}
 	return roles
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os/exec"
+	"path/filepath"
 	"strconv"
 	"sync"
 	"time"
@@ -26,7 +27,7 @@ type Order struct {
 }
 
 // operate is the operator's role: it founds the cluster, and gives the run's orders.
-func operate(ctx context.Context, p *part) error {
+func operate(ctx context.Context, p *part, data string) error {
 	r := p.run
 	p.noteSetup()
 	log, err := appendTo(p.path(logFile))
@@ -57,6 +58,9 @@ func operate(ctx context.Context, p *part) error {
 	fmt.Fprintf(log, "founded after %.1f s\n", time.Since(r.nodesStart()).Seconds())
 
 	var orders sync.WaitGroup
+	if r.Archive {
+		orders.Go(func() { p.problem(keepArchive(ctx, p, filepath.Join(data, r.Title()+"-archive"), log)) })
+	}
 	for i, f := range r.Faults {
 		if f.Kind.byOperator() && sleepUntil(ctx, r.At(f.At)) {
 			orders.Go(func() { p.note(event{Order: giveOrder(ctx, p, i, log)}) })

@@ -46,6 +46,7 @@ type Run struct {
 	Groups    int
 	Retention time.Duration
 	TLS       bool
+	Archive   bool     // the operator keeps one, from the founding on
 	Serve     []string // further flags
 	Bench     []string
 

@@ -14,17 +14,20 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+	"github.com/prometheus/procfs/blockdevice"
 
 	"github.com/tallyhoe/verdict/internal/lab/local"
 )
 
 // The files in a role's folder.
 const (
-	eventsFile  = "events.jsonl"
-	logFile     = "log"
-	resultFile  = "result.json.gz"
-	saleHistory = "sale.history"
-	historyGlob = "*.history"
+	eventsFile   = "events.jsonl"
+	logFile      = "log"
+	resultFile   = "result.json.gz"
+	firstMetrics = "first-metrics.gz"
+	usualMetrics = "usual-metrics.gz"
+	saleHistory  = "sale.history"
+	historyGlob  = "*.history"
 )
 
 // An event is a line of eventsFile. It has a time and one other field.
@@ -40,6 +43,8 @@ type event struct {
 	Steps    []step   `json:"steps,omitempty"` // of the burst that follows
 	Readers  *Readers `json:"readers,omitempty"`
 	Order    *Order   `json:"order,omitempty"`
+	Ready    bool     `json:"ready,omitempty"`   // a generator has found the cluster so
+	Cut      int64    `json:"cut_ms,omitempty"`  // the archive has stored all that was acknowledged before this Unix time
 	Clients  int      `json:"clients,omitempty"` // connections to a node, before the faults
 	Resumed  bool     `json:"resumed,omitempty"` // after a power cut
 	Problem  string   `json:"problem,omitempty"`
@@ -121,12 +126,15 @@ func (r *recorder) close() error { return errors.Join(r.failed, r.events.Close()
 // A usage is the running totals of a machine, and of its node or generator. Times are in seconds.
 type usage struct {
 	Busy        float64 `json:"busy"`
+	Network     float64 `json:"network"` // the part of that which went to interrupts
 	Idle        float64 `json:"idle"`
 	Stolen      float64 `json:"stolen"`
 	Retransmits float64 `json:"retransmits"`
 	Timeouts    float64 `json:"timeouts"` // after which TCP sent again
 	Sent        float64 `json:"sent"`     // bytes, by the interface that has sent most
 	Packets     float64 `json:"packets"`  // likewise
+	Received    float64 `json:"received"` // packets, likewise
+	Disk        float64 `json:"disk"`     // for which the busiest disk had work
 	local.Usage
 }
 
@@ -148,11 +156,19 @@ func readUsage(pid int) *usage {
 	if stat, err := fs.Stat(); err == nil {
 		c := stat.CPUTotal
 		u.Busy, u.Idle, u.Stolen = c.User+c.Nice+c.System+c.IRQ+c.SoftIRQ, c.Idle+c.Iowait, c.Steal
+		u.Network = c.IRQ + c.SoftIRQ
 	}
 	interfaces, _ := fs.NetDev()
 	delete(interfaces, "lo")
 	for _, counts := range interfaces {
 		u.Sent, u.Packets = max(u.Sent, float64(counts.TxBytes)), max(u.Packets, float64(counts.TxPackets))
+		u.Received = max(u.Received, float64(counts.RxPackets))
+	}
+	if blocks, err := blockdevice.NewDefaultFS(); err == nil {
+		disks, _ := blocks.ProcDiskstats()
+		for _, disk := range disks {
+			u.Disk = max(u.Disk, float64(disk.IOsTotalTicks)/1000)
+		}
 	}
 	if self, err := fs.Self(); err == nil {
 		if snmp, err := self.Snmp(); err == nil && snmp.RetransSegs != nil {

@@ -50,6 +50,10 @@ type Report struct {
 	LoadedFloorP50 impact.Millis `json:"loaded_floor_p50_ms"`
 	LoadedFloorP99 impact.Millis `json:"loaded_floor_p99_ms"`
 
+	Phases     []Phase       `json:"phases"`
+	AtNodes    AtNodes       `json:"at_nodes"`
+	ArchiveLag impact.Millis `json:"archive_lag_ms,omitempty"` // the most that the loss of all servers could have cost
+
 	Elections map[string]int `json:"elections"`         // in the sale, by what became of the leader before
 	Starved   []string       `json:"starved,omitempty"` // see starvedFrom
 
@@ -88,7 +92,8 @@ type MachineUsage struct {
 	MostSent    float64 `json:"most_sent_mb"`            // in a second
 	Link        float64 `json:"link_mb_per_s,omitempty"` // that it could send, while all servers did
 
-	Sale *Span `json:"sale,omitempty"` // a generator's own operations
+	Spent Spent `json:"cores_spent"`
+	Sale  *Span `json:"sale,omitempty"` // a generator's own operations
 }
 
 // starvedFrom is the percentage of a machine's time that its host must take, for the report to name it.
@@ -120,6 +125,10 @@ func newReport(rec *records) *Report {
 	}
 	r.addEvents(rec)
 	parts, failures := rec.results()
+	r.Phases, r.AtNodes = phases(rec, parts), atNodes(rec)
+	if run.Archive {
+		r.ArchiveLag = impact.MillisOf(archiveLag(run, rec.events[operatorName]))
+	}
 	for _, err := range append(failures, r.addResults(rec, parts)) {
 		if err != nil {
 			r.Problems = append(r.Problems, err.Error())
@@ -210,11 +219,13 @@ func machineUsage(name string, events []event) MachineUsage {
 			m.Retransmits += now.Retransmits - then.Retransmits
 			m.Timeouts += now.Timeouts - then.Timeouts
 			m.Packets += now.Packets - then.Packets
+			m.Spent.add(now, then)
 		}
 		m.RSS, last = max(m.RSS, now.RSS), e
 	}
 	if seconds > 0 {
 		m.Packets = math.Round(m.Packets / seconds)
+		m.Spent.divide(seconds)
 		m.Busy, m.Stolen, m.Cores = math.Round(100*m.Busy/all), math.Round(100*m.Stolen/all), math.Round(100*m.Cores/seconds)/100
 	}
 	return m

@@ -84,9 +84,13 @@ func serveCommand(p *part, me int, dir string) []string {
 	return slices.Concat(argv, p.serveFlags, r.Serve)
 }
 
-// observe saves the node's metrics and a profile from the middle of the time before the faults, and its metrics after the sale.
+// observe saves the node's metrics and a profile from the middle of the time before the faults, and its metrics as the sale opens and closes.
 func observe(ctx context.Context, p *part, me int) error {
 	usual := p.run.usual()
+	if opens := p.run.At(0); time.Now().Before(opens) && sleepUntil(ctx, opens) {
+		metrics, err := p.page(ctx, me, "/metrics")
+		p.problem(errors.Join(err, p.saveCompressed(firstMetrics, metrics)))
+	}
 	if middle := p.run.At(usual / 2); time.Now().Before(middle) && sleepUntil(ctx, middle) {
 		metrics, err := p.page(ctx, me, "/metrics")
 		if err != nil {
@@ -98,7 +102,7 @@ func observe(ctx context.Context, p *part, me int) error {
 		}
 		p.note(event{Clients: clients})
 		profile, err := p.page(ctx, me, fmt.Sprint("/debug/pprof/profile?seconds=", min(max(int(usual.Seconds()/4), 1), 5)))
-		err = errors.Join(err, os.WriteFile(p.path("cpu.pprof"), profile, 0o644), p.saveCompressed("usual-metrics.gz", metrics))
+		err = errors.Join(err, os.WriteFile(p.path("cpu.pprof"), profile, 0o644), p.saveCompressed(usualMetrics, metrics))
 		if err != nil {
 			return err
 		}

@@ -22,11 +22,8 @@ func (r *Report) Print(out io.Writer, details bool) {
 		r.FloorP50, r.FloorP99, r.LoadedFloorP50, r.LoadedFloorP99)
 
 	fmt.Fprintln(w, "\nleast/median/most\tbusy %\tstolen %\tin a second\tcores\tGB\tretransmits\ttimeouts\tpackets/s\tmost MB/s\tlink MB/s")
-	printMachines(w, "servers", r.Machines[:r.Servers])
-	printMachines(w, "generators", r.Machines[r.Servers:])
-	for i := 0; details && i < len(r.Machines); i++ {
-		printMachines(w, r.Machines[i].Name, r.Machines[i:i+1])
-	}
+	r.printMachines(w, details, (*MachineUsage).figures)
+	r.printSpent(w, details)
 
 	fmt.Fprintln(w, "\nms, write/read\tat s\tdone\tp50\tp99\tslowest\tverdict\trefused\tsent late\telections")
 	r.Usual.print(w, "no fault")
@@ -73,10 +70,22 @@ func (s *Span) print(w io.Writer, name string) {
 		name, s.At, load.Commas(s.Done), s.P50, s.P99, s.Slowest, s.Verdict, load.Commas(s.Refused), s.SendDelay, s.Elections)
 }
 
-func printMachines(w io.Writer, name string, machines []MachineUsage) {
-	var columns [10][]float64
+func (m *MachineUsage) figures() []float64 {
+	return []float64{m.Busy, m.Stolen, m.MostStolen, m.Cores, float64(m.RSS/1e8) / 10, m.Retransmits, m.Timeouts, m.Packets, m.MostSent, m.Link}
+}
+
+func (r *Report) printMachines(w io.Writer, details bool, figures func(*MachineUsage) []float64) {
+	printRanges(w, "servers", r.Machines[:r.Servers], figures)
+	printRanges(w, "generators", r.Machines[r.Servers:], figures)
+	for i := 0; details && i < len(r.Machines); i++ {
+		printRanges(w, r.Machines[i].Name, r.Machines[i:i+1], figures)
+	}
+}
+
+func printRanges(w io.Writer, name string, machines []MachineUsage, figures func(*MachineUsage) []float64) {
+	columns := make([][]float64, len(figures(new(MachineUsage))))
 	for _, m := range machines {
-		for i, x := range [...]float64{m.Busy, m.Stolen, m.MostStolen, m.Cores, float64(m.RSS/1e8) / 10, m.Retransmits, m.Timeouts, m.Packets, m.MostSent, m.Link} {
+		for i, x := range figures(&m) {
 			columns[i] = append(columns[i], x)
 		}
 	}

@@ -39,6 +39,17 @@ func TestAFullClaimSharesNoCore(t *testing.T) {
 	}
 }
 
+func TestALargeMachineKeepsJobsOnRealClocksFromTheOthers(t *testing.T) {
+	jobs := []*job{{name: "nodes"}, {name: "simulator", clockless: true}}
+	for cores, want := range map[int]string{2: "0 2 2", 12: "0 2 12", 16: "1 1 16", 24: "1 1 16", 64: "1 1 32"} {
+		m := &machine{cores: make([]string, cores)}
+		first, rest := m.split(jobs)
+		if got := fmt.Sprint(len(first), len(rest), m.coresForClocks()); got != want || rest[0].clockless {
+			t.Errorf("on %d cores, the jobs that go first, the others and their cores are %s, want %s", cores, got, want)
+		}
+	}
+}
+
 func shell(name, script string) *job {
 	return &job{step: "tests", name: name, argv: []string{"sh", "-ec", script}, claim: lane}
 }
@@ -56,7 +67,7 @@ func runJobs(t *testing.T, jobs ...*job) (output string, err error) {
 	defer os.RemoveAll(m.work)
 	var out strings.Builder
 	r := &report{out: &out, began: time.Now()}
-	m.runAll(t.Context(), jobs, r.add)
+	m.runAll(t.Context(), len(m.cores), jobs, r.add)
 	err = r.finish()
 	return out.String(), err
 }

@@ -29,8 +29,9 @@ type machine struct {
 // memoryPerCore limits how many cores are used, so that large tests fit side by side.
 const memoryPerCore = 3 << 30
 
-// inNamespace runs the command that follows it in a network that has only loopback.
-var inNamespace = []string{"unshare", "--net", "sh", "-c", `ip link set lo up && exec "$@"`, "sh"}
+// inNamespace runs the command that follows it in a network that has only loopback. Its mounts are its own too:
+// another job that copied them would keep a volume in use through a power cut, and it could not be mounted afresh.
+var inNamespace = []string{"unshare", "--net", "--mount", "sh", "-c", `ip link set lo up && exec "$@"`, "sh"}
 
 func newMachine(logs string) (*machine, error) {
 	var allowed unix.CPUSet
@@ -60,13 +61,31 @@ func newMachine(logs string) (*machine, error) {
 	return m, cmp.Or(os.Chmod(work, 0o755), os.MkdirAll(m.logs, 0o755))
 }
 
-// small reports whether the machine has too few cores to set some aside for the jobs without a clock.
+// small reports whether the machine has too few cores to run the jobs without a clock apart.
 // Those then run at the idle priority, in the time that the others leave.
 func (m *machine) small() bool { return len(m.cores) < 2*wideLane.cores }
 
-// runAll runs each job once, and calls done with its result. Whenever cores are free, the first job that fits starts.
-func (m *machine) runAll(ctx context.Context, jobs []*job, done func(result)) {
-	usual, idle := make(loads, len(m.cores)), make(loads, len(m.cores))
+// split returns the jobs without a clock, which are to end before the others start. A small machine has no time for that.
+// Cores of their own are not enough: they share the disk, and a busy host stalls every core of a machine that wants them all.
+func (m *machine) split(jobs []*job) (first, rest []*job) {
+	for _, j := range jobs {
+		if j.clockless && !m.small() {
+			first = append(first, j)
+		} else {
+			rest = append(rest, j)
+		}
+	}
+	return first, rest
+}
+
+// coresForClocks returns how many cores the jobs on real clocks get. That is half of a large machine, as in .ci/await-quiet.
+func (m *machine) coresForClocks() int {
+	return min(len(m.cores), max(len(m.cores)/2, twoWideLanes.cores))
+}
+
+// runAll runs each job once on so many cores, and calls done with its result. Whenever cores are free, the first job that fits starts.
+func (m *machine) runAll(ctx context.Context, cores int, jobs []*job, done func(result)) {
+	usual, idle := make(loads, cores), make(loads, cores)
 	ended, running := make(chan func()), 0
 	tryToStart := func(j *job) bool {
 		l, background := usual, j.clockless && m.small()

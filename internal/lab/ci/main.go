@@ -29,8 +29,11 @@ var (
 	record = flag.Bool("record", false, "update "+timesFile+", by which the longest jobs start first")
 )
 
-// longestWaitForQuiet is counted from the start of the run.
-const longestWaitForQuiet = time.Hour
+// No wait for a quiet machine goes on beyond these times from the start of the run, so that the rest ends within 90 minutes.
+const (
+	latestStartOfTests       = 25 * time.Minute
+	latestStartOfQuietPhases = time.Hour
+)
 
 func main() {
 	flag.Usage = func() {
@@ -74,7 +77,7 @@ func run(ctx context.Context, chosen []string) error {
 		chosen = slices.DeleteFunc(stepNames(), func(name string) bool { return slices.Contains(r.leftOut, name) })
 	}
 	r.heading(fmt.Sprintf("the build, on %d cores", len(m.cores)))
-	m.runAll(ctx, builds(m.work, slices.Contains(chosen, "race")), r.add)
+	m.runAll(ctx, len(m.cores), builds(m.work, slices.Contains(chosen, "race")), r.add)
 	if len(r.failures()) > 0 {
 		return r.finish()
 	}
@@ -84,15 +87,22 @@ func run(ctx context.Context, chosen []string) error {
 			return errors.Join(err, r.finish())
 		}
 		jobs = slices.DeleteFunc(jobs, func(j *job) bool { return !wanted.MatchString(j.name) })
+		known.sort(jobs)
+		first, jobs := m.split(jobs)
+		if len(first) > 0 {
+			r.heading(fmt.Sprintf("all that needs no clock: %d jobs", len(first)))
+			m.runAll(ctx, len(m.cores), first, r.add)
+		}
 		if len(jobs) == 0 || ctx.Err() != nil {
 			continue
 		}
 		r.heading(fmt.Sprintf("%s: %d jobs", p.title, len(jobs)))
 		if p.quiet {
-			awaitQuiet(ctx, r.began.Add(longestWaitForQuiet))
+			awaitQuiet(ctx, r.began.Add(latestStartOfQuietPhases))
+		} else if len(first) > 0 {
+			awaitQuiet(ctx, r.began.Add(latestStartOfTests))
 		}
-		known.sort(jobs)
-		m.runAll(ctx, jobs, r.add)
+		m.runAll(ctx, m.coresForClocks(), jobs, r.add)
 	}
 	if *record {
 		err = known.update(r.results)

@@ -9,23 +9,23 @@ import (
 	"strings"
 )
 
-// The phases run one after another, and the steps of each side by side.
+// The phases run one after another, and the steps of each side by side, but see [machine.split].
 var phases = []phase{
-	{title: "all that needs no quiet machine", steps: []step{
+	{title: "the ordinary tests", steps: []step{
 		{"lint", script(job{claim: lane, clockless: true, online: true}, ".ci/static")},
 		{"tests", ordinaryTests},
 		{"race", raceTests},
 		{"plant", script(job{claim: twoWideLanes, clockless: true, env: []string{"GOMAXPROCS=4"}},
 			goTest+" "+simulator+" -run ^TestPlantedBugs$ -plant -parallel 6")},
+		{"seeds", script(job{claim: wideLane, clockless: true}, goTest+" "+simulator+" -run ^TestSeeds$ -seeds 3000")},
+		{"proofs", script(job{claim: wideLane, clockless: true}, "proof/run")},
 		{"fuzz", fuzzers},
 		{"compare", script(job{claim: lane, dir: "compare"}, goTest+" ./...")},
 		{"upgrades", script(job{claim: lane, online: true}, ".ci/upgrades")},
 		{"release", script(job{claim: lane, online: true}, ".ci/release")},
 	}},
-	{title: "the large tests, beside work that leaves the disk alone", quiet: true, steps: []step{
+	{title: "the large tests", quiet: true, steps: []step{
 		{"large", largeTests},
-		{"seeds", script(job{claim: wideLane, clockless: true}, goTest+" "+simulator+" -run ^TestSeeds$ -seeds 3000")},
-		{"proofs", script(job{claim: wideLane, clockless: true}, "proof/run")},
 	}},
 	{title: "the two election timeouts, on real processes", quiet: true, steps: []step{
 		{"timed", verdict("bench faults backlog --strict", "bench faults pending forwarded --strict")},
@@ -36,6 +36,11 @@ var phases = []phase{
 // needManyCores lists the steps that a machine with less than a wide lane runs only when they are named.
 // On two cores, five nodes miss the limits of "timed", and the other steps would take two hours.
 var needManyCores = []string{"race", "plant", "fuzz", "seeds", "proofs", "timed"}
+
+// computing lists the packages whose tests keep their cores busy for minutes, and read no clock.
+var computing = []string{
+	"./internal/core/eval", "./internal/core/health", "./internal/core/kv", "./internal/core/machine", "./internal/model/flow", "./internal/settle",
+}
 
 const (
 	goTest    = "go test -v -count 1 -timeout 80m"
@@ -128,9 +133,6 @@ func raceTests(built string) ([]*job, error) {
 	jobs, err := eachTest(filepath.Join(built, "race"), func(t test) claim { return t.claim(lane, 2) }, "-test.short")
 	for _, pkg := range packages {
 		j := packageJob(pkg, "-race", "-short")
-		if strings.HasPrefix(pkg, "./internal/storage/") {
-			j.claim = lane // their crash tests keep it busy
-		}
 		if pkg != simulator {
 			jobs = append(jobs, j)
 		}
@@ -141,8 +143,15 @@ func raceTests(built string) ([]*job, error) {
 // packageJob runs a package's tests, beside those of others unless it starts whole nodes.
 func packageJob(pkg string, flags ...string) *job {
 	j := &job{name: pkg, argv: slices.Concat(strings.Fields(goTest), []string{pkg}, flags), claim: lane.among(3)}
+	j.clockless = slices.Contains(computing, pkg)
+	if strings.HasPrefix(pkg, "./internal/storage/") || pkg == "./internal/server/api" {
+		j.claim = lane // they keep it busy, and would starve a test beside them
+	}
 	if pkg == "./internal/server" {
 		j.claim, j.argv = lane, append(j.argv, "-parallel", "8") // its tests mostly wait
+		if slices.Contains(flags, "-race") {                     // each then keeps most of a core busy
+			j.claim, j.argv[len(j.argv)-1] = wideLane, "6"
+		}
 	}
 	return j
 }

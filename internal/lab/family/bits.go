@@ -28,7 +28,8 @@ var bitmaps = &Family{
 		"steps": several(among("OVERFLOW"), overflowRule, among("SET", "INCRBY"), wideType, bitOffset, fieldNumber),
 		"odd":   among("-1", "2", "X", "", "4294967296", "9223372036854775807", "-9223372036854775807"), "oddType": among("u64", "i65", "i0", "x8", "", "u", "i08"),
 	},
-	Dump: "GET key",
+	Dump:     "GET key",
+	Contents: "BITCOUNT key",
 	Commands: map[string]Command{
 		"SETBIT": writes("string", func(s map[string]string, args []string) Want {
 			return exactly(integer(number(putBits(s, number(args[0]), args[1]))))

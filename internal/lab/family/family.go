@@ -40,7 +40,7 @@ type Command struct {
 }
 
 // All has every family.
-var All = []*Family{keys, hashes, sortedSets, streams, sets, bitmaps}
+var All = []*Family{keys, hashes, sortedSets, streams, sets, bitmaps, lists}
 
 // Types is how many of them have keys of their own. A test draws so many times its commands for one, so that a new type takes none from the others.
 var Types = len(All) - 1
@@ -122,6 +122,11 @@ func (g Generator) Expand(f *Family, form, key string) (args []string) {
 // KeyOf returns a key of a command that a Generator has drawn. Its keys must have a {tag}.
 func KeyOf(args []string) string {
 	return args[max(slices.IndexFunc(args, func(word string) bool { return strings.HasPrefix(word, "{") }), 0)]
+}
+
+// MayBlock reports whether a command may wait, if it comes alone.
+func MayBlock(args []string) bool {
+	return slices.Contains(args, "BLOCK") || args[0] == "BLMOVE" || args[0][0] == 'B' && strings.Contains(args[0], "POP")
 }
 
 // Script runs the commands that [ScriptArgs] gives it, and returns an array of their replies, with any errors.

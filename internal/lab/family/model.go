@@ -21,7 +21,7 @@ type Model struct {
 // A Key is a collection, or a string. Its Members are never modified once it is in a Model.
 type Key struct {
 	Type            string
-	Members         map[string]string // by name: a field's value, or a score
+	Members         map[string]string // by name: a field's value, a score, or an element
 	Soonest, Latest int64             // 0 if it has no deadline
 }
 

@@ -20,7 +20,7 @@ var sortedSets = &Family{
 	Type: "zset",
 	Forms: []string{
 		"ZADD key score name", "ZADD key pairs", "ZADD key pairs", "ZADD key pairs", "ZADD key flags pairs", "ZADD key flags INCR score name", "ZINCRBY key score name",
-		"ZREM key names", "ZPOPMIN key", "ZPOPMAX key count", "ZMPOP 2 key key end COUNT 2",
+		"ZREM key names", "ZPOPMIN key", "ZPOPMAX key count", "ZMPOP 2 key key end COUNT 2", "BZPOPMIN key alike 0.001", "BZPOPMAX key 0.001", "BZMPOP 0.001 2 key alike end COUNT 2",
 		"ZCARD key", "ZSCORE key name", "ZMSCORE key names", "ZRANK key name", "ZREVRANK key name WITHSCORE",
 		"ZSCAN key 0 COUNT 4000 MATCH pattern", "ZRANDMEMBER key", "ZRANDMEMBER key rank WITHSCORES",
 		"ZRANGE key rank rank", "ZRANGE key rank rank REV WITHSCORES", "ZREVRANGE key rank rank", "ZRANGE key edge edge BYSCORE LIMIT count rank",
@@ -33,6 +33,7 @@ var sortedSets = &Family{
 	OddForms: []string{
 		"ZADD key odd name", "ZADD key odd name", "ZINCRBY key odd name", "ZADD key flags flags score name", "ZADD key INCR pairs", "ZADD key NX score", "ZADD key score name score",
 		"ZPOPMIN key odd", "ZPOPMAX key", "ZPOPMIN key count", "ZPOPMIN key 1 1", "ZMPOP 1 key end", "ZMPOP odd key end", "ZMPOP 1 key X", "ZMPOP 1 key end COUNT odd", "ZMPOP 1 key end COUNT 1 COUNT 1",
+		"BZPOPMIN key never", "BZMPOP never 1 key end", "BZMPOP 0 1 key LEFT",
 		"ZRANK key name WITHSCORE", "ZRANK key name X", "ZRANK key name WITHSCORE X", "ZRANDMEMBER key rank", "ZRANDMEMBER key 1 X", "ZSCAN key X",
 		"ZRANGE key odd odd", "ZRANGE key 0 -1 LIMIT rank rank", "ZRANGE key 0 1 REV REV", "ZRANGE key edge edge BYSCORE REV WITHSCORES", "ZRANGE key 0 1 BYSCORE BYLEX",
 		"ZRANGE apart word word BYLEX REV", "ZRANGE apart word word BYLEX WITHSCORES", "ZRANGEBYLEX apart odd word", "ZRANGEBYSCORE key odd odd", "ZRANGEBYSCORE key 0 1 REV",
@@ -43,7 +44,7 @@ var sortedSets = &Family{
 	Words: map[string]func(*rand.Rand) []string{
 		"name": memberName, "names": several(memberName), "score": score, "pairs": several(score, memberName), "level": several(among("0"), memberName),
 		"flags": among("NX", "XX", "GT", "LT", "CH", "CH"), "end": among("MIN", "MAX"), "how": among("SUM", "MIN", "MAX"),
-		"rank": among("0", "0", "1", "3", "-1", "-1", "-2", "-70", "70", "999"), "count": among("0", "1", "2", "70"), "edge": edge,
+		"rank": among("0", "0", "1", "3", "-1", "-1", "-2", "-70", "70", "999"), "count": among("0", "1", "2", "70"), "edge": edge, "never": wrongTimeout,
 		"word": among("-", "+", "-", "+", "[m2", "(m2", "[m3", "(m100", "[", "[n"), "pattern": hashes.Words["pattern"],
 		"odd": among("0", "-1", "X", "inf", "-inf", "nan", "1e400", "1e3", "1e21", "1e30", "1.5e-7", "0.001", "1234567.125", "9223372036854775807", "-9223372036854775808"),
 	},
@@ -56,7 +57,9 @@ var sortedSets = &Family{
 		"ZPOPMAX": writes("zset", func(z map[string]string, args []string) Want {
 			return exactly(listed(pop(z, true, number(args[0])), true))
 		}),
-		"ZMPOP": {Run: popFromFirst},
+		"ZMPOP":    {Run: popFromFirst},
+		"BZMPOP":   {Run: func(m *Model, args []string) Want { return popFromFirst(m, args[1:]) }},
+		"BZPOPMIN": {Run: popKeyAndMember}, "BZPOPMAX": {Run: popKeyAndMember},
 
 		"ZCARD":       reads("zset", nil, length),
 		"ZSCORE":      reads("zset", nil, func(z map[string]string, args []string) Want { return exactly(valueOf(z, args[0])) }),
@@ -158,17 +161,19 @@ func pop(z map[string]string, backward bool, count int64) []scored {
 
 // popFromFirst is ZMPOP 2 key key MIN|MAX COUNT n.
 func popFromFirst(m *Model, args []string) Want {
-	i := slices.IndexFunc(args[2:4], func(key string) bool { return m.Keys[key].Type != "" })
-	if i < 0 {
-		return exactly(null)
-	}
-	return writes("zset", func(z map[string]string, _ []string) Want {
+	return onFirst(m, args[2:4], writes("zset", func(z map[string]string, key []string) Want {
 		pairs := array()
 		for _, m := range pop(z, args[4] == "MAX", number(args[6])) {
 			pairs.Elements = append(pairs.Elements, listed([]scored{m}, true))
 		}
-		return exactly(array(bulk(args[2+i]), pairs))
-	}).Run(m, args[1+i:])
+		return exactly(array(bulk(key[0]), pairs))
+	}))
+}
+
+func popKeyAndMember(m *Model, args []string) Want {
+	return onFirst(m, args[1:len(args)-1], writes("zset", func(z map[string]string, key []string) Want {
+		return exactly(array(append([]Reply{bulk(key[0])}, listed(pop(z, args[0] == "BZPOPMAX", 1), true).Elements...)...))
+	}))
 }
 
 // scanOfScores is ZSCAN, in which Valkey writes the scores of a large set with more digits than elsewhere.

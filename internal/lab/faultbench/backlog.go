@@ -61,8 +61,11 @@ func measureBacklog(ctx context.Context, cfg *Config, k Kind) (*impact.Row, erro
 	shares := make([][]answer, backlogConnections)
 	var senders errgroup.Group
 	for i := range shares {
-		senders.Go(func() (err error) {
-			shares[i], err = t.sendBacklog(ctx, early[i%len(early)], i)
+		senders.Go(func() error {
+			conn, err := dialTagged(ctx, early[i%len(early)].Addr)
+			if err == nil {
+				shares[i], err = t.sendBacklog(conn, i, false)
+			}
 			return err
 		})
 	}
@@ -126,15 +129,14 @@ func (t *trial) checkBacklog(ctx context.Context, answers []answer) error {
 }
 
 // sendBacklog sends one connection's share of the writes all at once, and waits for their verdicts.
-func (t *trial) sendBacklog(ctx context.Context, n *local.Node, connection int) ([]answer, error) {
-	conn, err := dialWhenUp(ctx, n.Addr)
-	if err != nil {
-		return nil, err
+// If withReads is set, a read follows each write.
+func (t *trial) sendBacklog(conn net.Conn, connection int, withReads bool) ([]answer, error) {
+	var commands []byte
+	var answers []answer
+	tagsEach := 1
+	if withReads {
+		tagsEach = 2
 	}
-	defer conn.Close()
-	context.AfterFunc(ctx, func() { conn.Close() })
-	commands := []byte("HELLO 3\r\nCLIENT TAGGED\r\n")
-	var answers []answer // by tag, less one
 	value := strings.Repeat("v", t.BacklogSize)
 	for i := connection; i < t.BacklogWrites; i += backlogConnections {
 		key := fmt.Sprint("k", i)
@@ -142,6 +144,9 @@ func (t *trial) sendBacklog(ctx context.Context, n *local.Node, connection int) 
 		commands = resp.AppendArray(commands, 5)
 		for _, word := range []string{"REQ", client.NewID().String(), "SET", key, value} {
 			commands = resp.AppendBulk(commands, word)
+		}
+		if withReads {
+			commands = fmt.Appendf(commands, "GET k%d\r\n", i/2)
 		}
 	}
 	go conn.Write(commands) // a failure shows in the replies
@@ -156,22 +161,37 @@ func (t *trial) sendBacklog(ctx context.Context, n *local.Node, connection int) 
 	})
 	for left := len(answers); left > 0; {
 		if !replies.Scan() {
-			return nil, fmt.Errorf("%s left %d of a connection's %d writes unanswered", n.Name, left, len(answers))
+			return nil, fmt.Errorf("%s left %d of a connection's %d writes unanswered", conn.RemoteAddr(), left, len(answers))
 		}
 		reply := resp.Reply(replies.Bytes())
 		if reply.Next().Kind != '*' { // a push, or the reply to HELLO or CLIENT
 			continue
 		}
-		tag := int(reply.Next().N)
+		command := int(reply.Next().N) - 1
+		if command%tagsEach != 0 {
+			continue
+		}
+		write := command / tagsEach
 		reply.Next()
 		verdict := string(reply.Next().Text)
-		if tag < 1 || tag > len(answers) || verdict != "committed" && verdict != "not-applied" {
-			return nil, fmt.Errorf("%s answered a write of the backlog with %q", n.Name, replies.Bytes())
+		if write < 0 || write >= len(answers) || verdict != "committed" && verdict != "not-applied" {
+			return nil, fmt.Errorf("%s answered a write of the backlog with %q", conn.RemoteAddr(), replies.Bytes())
 		}
-		answers[tag-1].committed, answers[tag-1].at = verdict == "committed", time.Now()
+		answers[write].committed, answers[write].at = verdict == "committed", time.Now()
 		left--
 	}
 	return answers, nil
+}
+
+// dialTagged opens a tagged connection, which is closed when ctx ends.
+func dialTagged(ctx context.Context, addr string) (net.Conn, error) {
+	conn, err := dialWhenUp(ctx, addr)
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(ctx, func() { conn.Close() })
+	_, err = conn.Write([]byte("HELLO 3\r\nCLIENT TAGGED\r\n"))
+	return conn, err
 }
 
 // dialWhenUp waits until a node that is starting knows its cluster, and connects to it.

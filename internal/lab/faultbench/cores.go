@@ -43,7 +43,7 @@ func shareCores(t *trial, victim *local.Node) (undo func() error, err error) {
 		err = loop.Start()
 		if err == nil {
 			loops = append(loops, loop)
-			err = holdToCores(loop.Process.Pid, core)
+			err = local.HoldToCores(loop.Process.Pid, core)
 		}
 		if err != nil {
 			stop()

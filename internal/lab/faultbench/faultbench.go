@@ -49,6 +49,8 @@ type Config struct {
 	BacklogWrites, BacklogSize int
 	Pending                    int // holds in a burst
 
+	ArchiveDir string // where the kind "hour" makes a folder for its archive; by default, beside the nodes
+
 	Record   bool   // record each sale's history, and check it
 	Keep     string // a folder for each trial's logs and history, if they are wanted
 	Progress io.Writer
@@ -106,7 +108,7 @@ func Run(ctx context.Context, cfg Config, kinds []Kind) (rows []*impact.Row, err
 		return nil, errors.New("give a positive --node-cores or --cores-each, not both")
 	}
 	if cores := cmp.Or(cfg.NodeCores, cfg.CoresEach*cfg.Cluster.Nodes); cores > 0 {
-		cfg.nodeCores, err = setAsideCores(cores)
+		cfg.nodeCores, err = local.SetAsideCores(cores)
 		if err != nil {
 			return nil, err
 		}

@@ -99,6 +99,7 @@ var scenarios = []*scenario{
 	overload("overload-kill", history.Down, kill, "the same, and a leader is killed two fifths of the way through"),
 	overload("overload-freeze", history.Paused, freeze, "or frozen"),
 	{name: "backlog", length: 2500 * time.Millisecond, measure: measureBacklog, loopback: true, help: "writes gather during a cold start; timed from the election"},
+	{name: "woken", length: 3 * time.Second, measure: measureWoken, loopback: true, byName: true, help: "they gather at a frozen node, which wakes as another is killed; it is in no set"},
 	storm("storm", true, "one group at 80% of capacity, a slow failover, and gateways that resend"),
 	storm("storm-plain", false, "the same, on ordinary connections"),
 	commands("commands-kill", kill, "what 1,000 Go clients send for each call in the 2s after a kill"),
@@ -108,6 +109,7 @@ var scenarios = []*scenario{
 	{name: "pending-sale", measure: measurePending, byName: true, inSale: true, burstClients: 48, help: "the same, from 48 clients and in a sale on that group; it is in no set"},
 	{name: "seat-maps", class: impact.Slow, length: slowLength, inject: hold(history.Delayed, delay(100*time.Millisecond)), load: (*trial).readSeatMaps, help: "only 500 MGETs of 100 keys a second; the leader is 100 ms late"},
 	{name: "cut-off", length: 2 * time.Second, measure: measureCutOff, help: "no load; how soon a node that has been cut off for 3 timeouts says so"},
+	{name: "hour", length: time.Hour, measure: measureHour, byName: true, help: "an archive, carts, and each minute a fault and a new show; is all flat? It is in no set"},
 }
 
 // matches reports whether name is that of the scenario, or of a set that it is in.

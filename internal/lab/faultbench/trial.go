@@ -90,7 +90,7 @@ func (t *trial) start() (err error) {
 
 func (t *trial) prepareThread(n *local.Node) error {
 	if t.nodeCores != nil {
-		if err := holdToCores(0, t.coresOf(n)...); err != nil {
+		if err := local.HoldToCores(0, t.coresOf(n)...); err != nil {
 			return err
 		}
 	}

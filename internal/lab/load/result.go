@@ -19,6 +19,9 @@ type Result struct {
 	Start    time.Time     `json:"start"`
 	Duration time.Duration `json:"duration_ns"`
 
+	Stocked time.Time `json:"stocked,omitzero"` // when this part had written its seats
+	Audited time.Time `json:"audited,omitzero"` // and when it had read them back
+
 	Summary
 	Cost       Cost       `json:"cost"`
 	Violations Violations `json:"violations"`

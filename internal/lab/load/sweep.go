@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,7 +27,7 @@ func (s *Sale) sweep(ctx context.Context, p phase, doing string, orderFor func(b
 	s.each(func(w *worker) { w.runSweep(ctx, p, orderFor) })
 	for _, w := range s.workers {
 		if w.sweep.broken {
-			return errors.Join(fmt.Errorf("%s failed (%s); see whether every group has a leader", doing, w.whyFailed()), ctx.Err())
+			return errors.Join(fmt.Errorf("%s failed (%s); see whether every group has a leader, and room", doing, w.whyFailed()), ctx.Err())
 		}
 	}
 	return nil
@@ -49,8 +50,10 @@ func (w *worker) runSweep(ctx context.Context, p phase, orderFor func(block int)
 			return
 		}
 		if !w.await(ctx, w.sweep.advanced+sweepTimeout) || w.sweep.broken {
+			cause := w.failure
 			w.sweep.broken = true
 			w.giveUp()
+			w.failure = cmp.Or(cause, w.failure)
 			return
 		}
 	}

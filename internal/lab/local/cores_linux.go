@@ -1,35 +1,76 @@
 package local
 
 import (
+	"fmt"
+	"os"
 	"time"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
-// Confine lets the running nodes use only so many of this process's cores, or all of them if cores is 0.
-func (c *Cluster) Confine(cores int) error {
-	var set unix.CPUSet
-	if err := unix.SchedGetaffinity(0, &set); err != nil {
+// Confine lets the running nodes use only so many of this process's cores, or all of them if n is 0.
+func (c *Cluster) Confine(n int) error {
+	cores, err := ownCores()
+	if err != nil {
 		return err
 	}
-	for core := 0; cores > 0 && set.Count() > cores; core++ {
-		set.Clear(core)
+	if n > 0 && n < len(cores) {
+		cores = cores[len(cores)-n:]
 	}
+	for _, node := range c.Running() {
+		if err := holdProcess(node.PID(), cores); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// SetAsideCores moves this process, and so those that it starts, off its first n cores, and returns those.
+func SetAsideCores(n int) ([]int, error) {
+	cores, err := ownCores()
+	if err != nil {
+		return nil, err
+	}
+	if n >= len(cores) {
+		return nil, fmt.Errorf("the nodes' %d cores must leave the clients some of the %d", n, len(cores))
+	}
+	return cores[:n], holdProcess(os.Getpid(), cores[n:])
+}
+
+// HoldToCores moves a thread onto the given cores. Zero stands for the calling one.
+func HoldToCores(thread int, cores ...int) error {
+	var set unix.CPUSet
+	for _, core := range cores {
+		set.Set(core)
+	}
+	return unix.SchedSetaffinity(thread, &set)
+}
+
+func holdProcess(pid int, cores []int) error {
 	for range 2 { // a thread that began during the first pass may have the old set
-		for _, n := range c.Running() {
-			threads, err := procfs.AllThreads(n.PID())
-			if err != nil {
+		threads, err := procfs.AllThreads(pid)
+		if err != nil {
+			return err
+		}
+		for _, thread := range threads {
+			if err := HoldToCores(thread.PID, cores...); err != nil && err != unix.ESRCH {
 				return err
-			}
-			for _, thread := range threads {
-				if err := unix.SchedSetaffinity(thread.PID, &set); err != nil && err != unix.ESRCH {
-					return err
-				}
 			}
 		}
 	}
 	return nil
+}
+
+func ownCores() (cores []int, err error) {
+	var set unix.CPUSet
+	err = unix.SchedGetaffinity(0, &set)
+	for core := 0; len(cores) < set.Count(); core++ {
+		if set.IsSet(core) {
+			cores = append(cores, core)
+		}
+	}
+	return cores, err
 }
 
 // coarsenTimers lets the timers of the calling thread, and of the processes that it starts, be a millisecond late.

@@ -71,8 +71,8 @@ func (n *Node) probe(ctx context.Context, path string) error {
 		return err
 	}
 	defer res.Body.Close()
-	if res.StatusCode != http.StatusOK {
-		why, _ := io.ReadAll(res.Body)
+	why, _ := io.ReadAll(res.Body)
+	if res.StatusCode != http.StatusOK || string(why) != "ok\n" { // a remark names a group with no leader
 		return fmt.Errorf("%s: %s", res.Status, bytes.TrimSpace(why))
 	}
 	return nil

@@ -124,7 +124,7 @@ func (a *archiver) tick() {
 		if wanted := recorder.Wanted(n.id); len(wanted) > 0 {
 			bytes := pick(s.rand, 100, 1<<20, 1<<20)
 			a.callAll([]*node{n}, func(g cluster.GroupID, r *replica.Replica) {
-				runs = append(runs, r.RunAfter(wanted[g], bytes))
+				runs = append(runs, archiving.NewRun(g, wanted[g], r.AppliedAfter(wanted[g], bytes)))
 			}, func() { recorder.Add(runs) })
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/core/disk"
+	"github.com/tallyhoe/verdict/internal/core/kv"
 	"github.com/tallyhoe/verdict/internal/core/message"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/storage/syncmark"
@@ -107,6 +108,26 @@ func (d *drive) cutPower() {
 func (d *drive) WantsSnapshot(g cluster.GroupID) bool {
 	sh := &d.written[g]
 	return sh.entry(sh.snapshot.Index+d.n.s.snapshotEvery) != nil
+}
+
+// Shelve does at once what package store does in the background. The image keeps all entries in any case.
+func (d *drive) Shelve(g cluster.GroupID) {
+	sh := d.n.image[g]
+	sh.reconcile()
+	if len(d.drafts) > 0 || len(sh.entries) == 0 {
+		return
+	}
+	saved := disk.Saved{Group: g, State: sh.state, Snapshot: sh.snapshot.SnapshotMeta, Entries: sh.entries}
+	state := sh.snapshot.load(kv.Heap, 1)
+	saved.State.Commit = replayed(saved, state, 0).Replayed.Index
+	state.Close()
+	state = sh.snapshot.load(kv.Heap, 1)
+	defer state.Close()
+	if played := replayed(saved, state, 0).Replayed; played.Index > saved.Snapshot.Index {
+		meta := saved.Snapshot
+		meta.Term, meta.Index, meta.Members = played.Term, played.Index, played.Members
+		(&draft{d: d, snapshot: takeSnapshot(meta, state)}).Commit()
+	}
 }
 
 func (d *drive) BeginSnapshot(meta disk.SnapshotMeta) disk.SnapshotWriter {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/settle"
@@ -13,6 +14,7 @@ type gateway struct {
 	libraries []*library
 	outboxes  map[cluster.NodeID]*settle.Outbox
 	monitor   *settle.Monitor
+	homeLag   time.Duration       // see useHomes
 	chooser   *settle.HomeChooser // nil unless the run has homes
 	layout    settle.Layout
 	links     [maxNodes + 1]clientLink

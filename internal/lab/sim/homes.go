@@ -25,7 +25,7 @@ func (s *sim) playHomes() {
 	}
 }
 
-// useHomes has gw use homes, or a zone of every third node, or both. A long queue makes it change its homes often.
+// useHomes has gw use homes, or a zone of every third node, or both. A lag that goes from node to node makes it change its homes often.
 func (gw *gateway) useHomes() {
 	s := gw.s
 	routing := pick(s.rand, settle.ToHomes, settle.ToHomes, settle.ToLeaders)
@@ -36,15 +36,15 @@ func (gw *gateway) useHomes() {
 			gw.layout.Near = append(gw.layout.Near, cluster.NodeID(id))
 		}
 	}
-	queue := pick(s.rand, 0, 500*time.Millisecond)
-	for i := range gw.links {
-		gw.links[i].Queue = queue
-	}
+	gw.homeLag = pick(s.rand, 0, 500*time.Millisecond)
 }
 
 func (gw *gateway) chooseHomes(links []settle.Link, view settle.View) {
 	if gw.chooser == nil {
 		return
+	}
+	for i := range links {
+		links[i].Backlog = gw.homeLag * time.Duration((i+int(gw.s.now/time.Second))%2)
 	}
 	if homes, changed := gw.chooser.Poll(gw.s.now, gw.layout, links, view); changed {
 		gw.s.mark("client.homes-changed")
@@ -67,4 +67,13 @@ func (l *library) markHosted(r *settle.Request[*clientCall]) {
 		l.s.mark("client.read-at-home")
 	}
 	r.Data.hosted = r.Hosted()
+}
+
+// bundledWith returns how many further reads the Go client's next one stands for. To package settle, that is all that a bundle is.
+func (s *sim) bundledWith() int {
+	if !s.homes || s.chance(0.5) {
+		return 0
+	}
+	s.mark("client.bundle")
+	return pick(s.rand, 1, 7, 63)
 }

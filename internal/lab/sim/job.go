@@ -30,6 +30,9 @@ func key(g cluster.GroupID, name any) string { return fmt.Sprintf("{%d}%v", g, n
 func cancellation() command.Write { return command.NewVoid(outcome.Cancelled) }
 
 func (s *sim) newID(age time.Duration) outcome.ID {
+	if age == 0 && s.shared.Version != 0 {
+		age = -s.buyersLead()
+	}
 	return outcome.NewID(s.wall().Add(-age).UnixMilli(), s.rand.Uint64(), s.rand.Uint64())
 }
 

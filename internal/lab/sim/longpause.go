@@ -32,6 +32,9 @@ type longPause struct {
 // playLongPause is the script of a seed's second run.
 func (s *sim) playLongPause() {
 	l := &longPause{sim: s, archive: archive{byTopic: map[topic]*archived{}}}
+	if s.chance(0.25) {
+		s.vouchAfter = timeout / 2
+	}
 	s.net.filter = func(from, to *node, m *message.Message) bool {
 		l.archive.record(from, to, m)
 		return l.filter.drops(from, to, m)

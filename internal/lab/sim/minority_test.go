@@ -6,7 +6,6 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/core/message"
 	"github.com/tallyhoe/verdict/internal/core/rejoin"
-	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
@@ -127,7 +126,8 @@ func TestOneOfTwoVotersCatchesAFolderThatHasRunElsewhere(t *testing.T) {
 }
 
 func TestABareMajorityServesThroughAReboot(t *testing.T) {
-	tellWithMarks(mark.OpenBug(t, "K18", "expected that a rejoins"), 5, func(s *stage) {
+	tellWithMarks(t, 5, func(s *stage) {
+		s.vouchAfter = timeout
 		for _, n := range []*node{s.c, s.d, s.a} {
 			n.crash(true)
 		}

@@ -10,7 +10,6 @@ import (
 	"github.com/tallyhoe/verdict/internal/core/host"
 	"github.com/tallyhoe/verdict/internal/core/kv"
 	"github.com/tallyhoe/verdict/internal/core/message"
-	"github.com/tallyhoe/verdict/internal/lab/mark"
 )
 
 func TestAnEntryThatDoesNotFitStopsOnlyItsReplica(t *testing.T) {
@@ -40,7 +39,7 @@ func TestAnEntryThatDoesNotFitStopsOnlyItsReplica(t *testing.T) {
 }
 
 func TestAReplicaThatAnEntryDoesNotFitReleasesTheLog(t *testing.T) {
-	tellTimes(mark.OpenBug(t, "stopped-1", "a snapshot covers"), 1, 3, func(s *stage) {
+	tellTimes(t, 1, 3, func(s *stage) {
 		s.snapshotEvery = 1000
 		s.spoilLastEntry()
 		saved := s.a.image[0].snapshot.Index

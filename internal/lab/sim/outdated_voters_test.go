@@ -81,3 +81,26 @@ func TestOneVouchHelpsVotersThatHaveMissedNoChange(t *testing.T) {
 		s.expect(write, outcome.Committed)
 	})
 }
+
+// A voter misses a change of members, and then reaches only the one that has been removed, which tells it of the change.
+// Both have restarted, so it cannot catch up from that one. By the members in its own log the two are a majority, but it now knows better.
+func TestARemovedVoterMakesNoMajority(t *testing.T) {
+	tellTimes(t, 5, 3, func(s *stage) {
+		s.expect(s.req(s.leader, s.change(0, command.AddLearner, s.outsider)), outcome.Committed)
+		s.pass(grace)
+		firstCut := s.isolate(s.a)
+		s.expect(s.req(s.leader, s.change(0, command.Promote, s.outsider)), outcome.Committed)
+		s.expect(s.req(s.leader, s.change(0, command.Remove, s.b)), outcome.Committed)
+		s.pass(2 * timeout)
+		s.a.crash(true)
+		s.b.crash(true)
+		s.isolate(s.a, s.b)
+		firstCut()
+		s.start(s.a, s.b)
+		s.pass(timeout)
+
+		write := s.req(s.a, s.incr(0))
+		s.within(3*grace, "the cut-off node answers", write.answered)
+		s.expect(write, outcome.Unknown)
+	})
+}

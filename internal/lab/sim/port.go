@@ -199,6 +199,16 @@ func (pt *port) execute(args [][]byte) (err error) {
 	cmd := syntax.Named(args[0])
 	switch {
 	case err != nil:
+	case pt.client.batch.pushed != nil:
+		pt.Version = resp.V3
+		in := front.InChannel
+		if syntax.Is(args[0], "psubscribe") {
+			in = front.InPattern
+		}
+		if pt.Subscribe(in, nil, args[1:]) != nil {
+			pt.ReplyFailure("ERR")
+			pt.HangUp()
+		}
 	case cmd == nil: // as a command of many slots does
 		pt.Barrier()
 		pt.Reply(wording.AppendOK)
@@ -236,6 +246,13 @@ func (pt *port) Await(done func() bool) {
 		pt.sleep()
 	}
 	pt.ReaderWaits = false
+}
+
+// HangUp implements [front.Driver].
+func (pt *port) HangUp() {
+	pt.Broken, pt.closed = true, true
+	pt.client.lose()
+	pt.Wake()
 }
 
 // Poll implements [front.Driver].
@@ -286,6 +303,6 @@ func (pt *port) Answered(_ *front.Label, r *request.Request, _ time.Duration) {
 
 func (pt *port) AwaitSign() bool            { return pt.hungUp == 0 }
 func (pt *port) InputIsOver() bool          { return pt.closed }
-func (*port) Queued() int                   { return 0 }
+func (*port) Link() front.LinkState         { return front.LinkState{} }
 func (*port) Work(int) bool                 { return false }
 func (*port) Grow(buf []byte, n int) []byte { return slices.Grow(buf, n) }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"time"
 
 	"github.com/tallyhoe/verdict/internal/core/disk"
 	"github.com/tallyhoe/verdict/internal/core/host"
@@ -20,8 +21,9 @@ type recovery struct {
 	source  *node
 	members []*node
 	seed    replica.Seed
-	origin  snapshot // once it is bootstrapped
-	skew    int64    // of the agreed clock from the true one, in milliseconds
+	origin  snapshot      // once it is bootstrapped
+	made    time.Duration // when that was
+	skew    int64         // of the agreed clock from the true one, in milliseconds
 }
 
 // beginRecovery commits an unfinished generation. now is the agreed time, in Unix milliseconds.
@@ -53,6 +55,7 @@ func (r *recovery) prepare() bool {
 	state, term := r.bestCopy()
 	r.seed.Term, r.seed.Wall = max(r.seed.Term, term), r.s.wall().UnixMilli()+r.skew
 	at := r.seed.Reopen(state)
+	r.made = r.s.now
 	origin := takeSnapshot(disk.SnapshotMeta{Group: r.g.id, Term: at.Term, Index: at.Index, Members: r.seed.Members()}, state)
 	for i, member := range origin.Members.List {
 		origin.Replica = member.Replica
@@ -86,7 +89,7 @@ func (r *recovery) publish() {
 	g := r.g
 	g.record.Generation++
 	g.record.Term = r.origin.Term
-	g.begin(r.origin)
+	g.begin(r.origin, r.made)
 	for _, n := range r.members {
 		m := n.clusterMap.Clone()
 		*m.Group(g.id) = cluster.Group{Members: g.members, Term: g.record.Term, Generation: g.record.Generation}

@@ -51,7 +51,7 @@ type referenceLog struct {
 	closed     uint64 // the latest term that was called closed in this turn, or 0
 
 	stamp stamp // of the last committed entry that has one
-	wrote stamp // of the last that has a write, or else the first
+	wrote stamp // of the last that has a write, or else of the recovered state, or else of the first
 
 	record   cluster.Group // what the placement group would hold of recoveries
 	survived bool          // the source of the last one had a state
@@ -104,14 +104,15 @@ func newReferenceLog(s *sim, origin snapshot) *referenceLog {
 	c.invariants = invariant.NewGroup(s, c.id)
 	c.appendTimes = newAppendTimes()
 	c.readAll, c.pool = readAll(c.id).query, []byte(key(c.id, "pool"))
-	c.begin(origin)
+	c.begin(origin, s.now)
 	return c
 }
 
-// begin starts the group's history, at its founding or after a recovery.
-func (c *referenceLog) begin(origin snapshot) {
+// begin starts the group's history, at its founding or after a recovery. No replica has held origin before made.
+func (c *referenceLog) begin(origin snapshot, made time.Duration) {
 	c.state, c.members, c.last = origin.load(kv.Heap, 0), origin.Members, origin.Index
 	c.lastIn, c.stamp = map[uint64]uint64{}, stamp{at: c.s.now}
+	c.wrote = stamp{reading: time.Duration(c.state.Stopwatch()) * time.Millisecond, at: made}
 	c.committed[c.last] = committedEntry{origin.Term, c.members.Epoch, c.s.now, c.fingerprintOf(c.state)}
 }
 
@@ -219,7 +220,7 @@ func (c *referenceLog) write(id outcome.ID, w command.Write, offset uint16) {
 	if w.Kind() == command.Change {
 		next, valid = c.changed(w)
 	}
-	if id.AheadOf(c.state.Time()) {
+	if c.state.Ahead(id) {
 		c.s.fail("forwarded_id_is_never_ahead", "%v is in the log of group %d at time %d", id, c.id, c.state.Time())
 	}
 	if _, known := c.state.Lookup(id, w.Hash()); known {

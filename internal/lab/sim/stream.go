@@ -76,7 +76,8 @@ type batch struct {
 	calm     bool
 	patience time.Duration // after which its library hangs up, unless that is 0
 	resends  bool
-	streams  []*stream // its copies
+	pushed   func(resp.Reply) // if its command subscribes
+	streams  []*stream        // its copies
 }
 
 // An order is one command of a batch.
@@ -155,7 +156,7 @@ func (c *connections) dial(b *batch, n *node) {
 		c.doors[p] = newDoor(p)
 	}
 	st := &stream{all: c, batch: b, slow: pick(s.rand, 0, 0, timeout/4), replies: map[int]resp.Reply{}}
-	st.tagged = !c.doors[p].Proxy && !b.resends && s.chance(0.25)
+	st.tagged = !c.doors[p].Proxy && !b.resends && b.pushed == nil && s.chance(0.25)
 	c.opened++
 	st.port, b.streams = c.doors[p].accept(st, c.opened), append(b.streams, st)
 	s.plans++
@@ -210,6 +211,9 @@ func (st *stream) receive(replies []byte) {
 		reply, i := resp.Reply(st.unparsed[:size]), len(st.replies)
 		st.unparsed = st.unparsed[size:]
 		if reply[0] == '>' { // a push
+			if st.batch.pushed != nil {
+				st.batch.pushed(reply)
+			}
 			continue
 		}
 		if st.tagged {

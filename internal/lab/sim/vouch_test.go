@@ -113,3 +113,52 @@ func TestSurvivorsKnowThatADiskIsOutOfDate(t *testing.T) {
 		s.must(current.Last >= acked.Of(current.Replica), "b has none against c")
 	})
 }
+
+func TestTheTimerVouchesOnlyAfterAMajorityHasWaited(t *testing.T) {
+	tell(t, 5, func(s *stage) {
+		s.commit(s.leader)
+		s.blackout(nil)
+		s.vouchAfter = 10 * timeout
+		s.start(s.a, s.b)
+		s.pass(3 * (grace + s.vouchAfter))
+		s.start(s.c)
+		s.pass(grace + s.vouchAfter - 2*timeout)
+		s.must(s.marks["rejoin.vouched-by-timer"] == 0, "the time without a majority does not count")
+		s.within(6*timeout, "a rejoins", func() bool { return s.a.replica(0).Trusted })
+		s.expectValue(s.a, "count", "1")
+	})
+}
+
+// A fourth disk makes the larger quorum, which is safe with an old copy. So the shortest timer must leave it the grace period.
+func TestTheTimerLetsTheLargerQuorumGoFirst(t *testing.T) {
+	tell(t, 5, func(s *stage) {
+		s.commit(s.leader)
+		s.blackout(nil)
+		s.vouchAfter = 2 * timeout
+		s.start(s.a, s.b, s.c, s.d)
+		s.within(2*grace, "a rejoins", func() bool { return s.a.replica(0).Trusted })
+		s.must(s.marks["rejoin.vouched-by-timer"] == 0, "nobody has vouched")
+	})
+}
+
+func TestTheTimerDoesNotVouchForADiskThatIsEmptyOrProvedOld(t *testing.T) {
+	for name, lose := range map[string]func(*node){"empty": (*node).wipe, "old": func(n *node) { n.rollBack(n.copies[0]) }} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, 5, func(s *stage) {
+				s.a.copyDisk()
+				s.commit(s.leader)
+				s.pass(10 * timeout)
+				s.commit(s.leader)
+				s.pass(timeout)
+				s.blackout(nil)
+				lose(s.a)
+				s.vouchAfter = timeout
+				s.start(s.a, s.b, s.c)
+				s.a.process.world.VouchAfter = timeout
+				s.pass(2 * grace)
+				s.must(s.b.replica(0).Doubt.Vouched && !s.a.replica(0).Doubt.Vouched, "only the current disks are vouched for")
+				s.noSuccessor()
+			})
+		})
+	}
+}

@@ -15,7 +15,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/network/resp"
 )
 
-// This file has the script in which clients block on streams, at nodes and proxies, while others add to them.
+// This file has the scripts in which clients block on streams or lists, at nodes and proxies, while others add to them.
 
 func drawWaitShape(dice *rand.Rand) shape {
 	sh := drawShape(dice)
@@ -28,11 +28,12 @@ var awaitedKeys = []string{"{w}a", "{w}b", "{x}c"}
 // waits is the clients of that script. Each sends one command.
 type waits struct {
 	connections
-	added   map[string]time.Duration // when the XADD of each value was sent
+	lists   bool                     // the keys are those, and not streams
+	added   map[string]time.Duration // when each value was sent
 	waiters []*blocked
 }
 
-// A blocked is an XREAD, or an XREADGROUP by a consumer of its own name.
+// A blocked is an XREAD, an XREADGROUP by a consumer of its own name, or a BLMOVE to a list of that name.
 type blocked struct {
 	*batch
 	key, consumer string
@@ -41,10 +42,19 @@ type blocked struct {
 
 // playWaits is long, and reaches little of the core that the other scripts do not. So few seeds play it.
 func (s *sim) playWaits() {
-	if !s.chance(0.15) {
-		return
+	if s.chance(0.15) {
+		s.playWaiters(false)
 	}
-	w := &waits{connections: connections{s: s, doors: map[*process]*door{}, calm: true}, added: map[string]time.Duration{}}
+}
+
+func (s *sim) playPops() {
+	if s.chance(0.05) {
+		s.playWaiters(true)
+	}
+}
+
+func (s *sim) playWaiters(lists bool) {
+	w := &waits{lists: lists, connections: connections{s: s, doors: map[*process]*door{}, calm: true}, added: map[string]time.Duration{}}
 	defer w.stop()
 	for _, n := range s.nodes {
 		n.start()
@@ -55,7 +65,9 @@ func (s *sim) playWaits() {
 	forgetting := s.forgetting
 	s.forgetting = 0
 	for _, key := range awaitedKeys {
-		w.send(&batch{}, "XGROUP", "CREATE", key, "g", "0", "MKSTREAM")
+		if !lists {
+			w.send(&batch{}, "XGROUP", "CREATE", key, "g", "0", "MKSTREAM")
+		}
 	}
 	s.await("the groups to be made", s.quiet)
 	w.idle()
@@ -83,9 +95,12 @@ func (w *waits) send(b *batch, words ...string) {
 }
 
 func (w *waits) add(key string) {
-	value := fmt.Sprint("v", len(w.added))
-	w.added[value] = w.s.now
-	w.send(&batch{prefix: "ONCE"}, "XADD", key, "*", "f", value)
+	words := []string{"XADD", key, "*", "f", fmt.Sprint("v", len(w.added))}
+	if w.lists {
+		words = []string{"RPUSH", key, fmt.Sprint("v-", len(w.added))} // which looks like an ID
+	}
+	w.added[words[len(words)-1]] = w.s.now
+	w.send(&batch{prefix: "ONCE"}, words...)
 }
 
 func (w *waits) block() {
@@ -95,10 +110,13 @@ func (w *waits) block() {
 		b.patience = s.between(timeout, 4*timeout)
 	}
 	words := []string{"XREAD", "BLOCK", fmt.Sprint(b.block.Milliseconds()), "STREAMS", b.key, "$"}
-	if s.chance(0.7) {
+	if s.chance(0.7) || w.lists {
 		b.prefix, b.consumer = pick(s.rand, "", "", "", "ONCE"), fmt.Sprint("c", len(w.batches))
 		b.resends = b.prefix != ""
 		words = slices.Concat([]string{"XREADGROUP", "GROUP", "g", b.consumer, "COUNT", "1"}, words[1:5], []string{">"})
+	}
+	if w.lists {
+		words = []string{"BLMOVE", b.key, b.key + b.consumer, "LEFT", "RIGHT", fmt.Sprint(b.block.Seconds())}
 	}
 	w.waiters = append(w.waiters, b)
 	w.send(b.batch, words...)
@@ -111,11 +129,13 @@ func (w *waits) idle() {
 	}
 	w.s.pass(10 * timeout)
 	for _, b := range w.waiters {
-		if st := b.streams[0]; len(st.writes) > 1 {
+		if st := b.streams[0]; len(st.writes) > 1 || w.lists && b.prefix == "" && len(st.writes) > 0 {
 			w.s.fail("idle-waiter", "%q has made %d writes", b.commands[0].words, len(st.writes))
 		}
 	}
-	w.remakeGroup(awaitedKeys[0])
+	if !w.lists {
+		w.remakeGroup(awaitedKeys[0])
+	}
 }
 
 // remakeGroup makes one change that must end all waits in a group.
@@ -147,6 +167,9 @@ func (w *waits) settled() bool {
 		if !b.open() {
 			return false
 		}
+		if w.lists {
+			return len(w.elements(b.key)) > 0
+		}
 		entries := w.read(b.key, "XRANGE", b.key, "-", "+").Elements
 		if b.consumer != "" {
 			return len(entries) > len(w.owners(b.key))
@@ -165,7 +188,7 @@ func (w *waits) isOwed(b *blocked, e family.Reply) bool {
 func (w *waits) release() bool {
 	i := slices.IndexFunc(w.waiters, func(b *blocked) bool { return b.open() })
 	adding := slices.ContainsFunc(w.batches, func(b *batch) bool {
-		return slices.Contains(b.commands[0].words, "XADD") && b.open()
+		return (slices.Contains(b.commands[0].words, "XADD") || slices.Contains(b.commands[0].words, "RPUSH")) && b.open()
 	})
 	if i >= 0 && !adding && w.settled() {
 		w.add(w.waiters[i].key)
@@ -192,14 +215,37 @@ func entriesIn(reply resp.Reply) (ids []string) {
 	return ids
 }
 
+func (w *waits) elements(key string) (all []string) {
+	for _, e := range w.read(key, "LRANGE", key, "0", "-1").Elements {
+		all = append(all, e.Text)
+	}
+	return all
+}
+
+// takenBy returns the entries or elements that the state says b has taken.
+func (w *waits) takenBy(b *blocked) (ids, values []string) {
+	if w.lists {
+		values = w.elements(b.key + b.consumer)
+		return values, values
+	}
+	for _, e := range w.read(b.key, "XRANGE", b.key, "-", "+").Elements {
+		if id := e.Elements[0].Text; b.consumer != "" && w.owners(b.key)[id] == b.consumer {
+			ids, values = append(ids, id), append(values, e.Elements[1].Elements[1].Text)
+		}
+	}
+	return ids, values
+}
+
 func (w *waits) judgeWaiters() {
+	taken := map[string]bool{}
 	for _, b := range w.waiters {
-		var owned []string
-		for _, e := range w.read(b.key, "XRANGE", b.key, "-", "+").Elements {
-			if id := e.Elements[0].Text; b.consumer != "" && w.owners(b.key)[id] == b.consumer {
-				owned = append(owned, id)
-				w.judgeHangUp(b, e)
+		owned, values := w.takenBy(b)
+		for _, value := range values {
+			w.judgeHangUp(b, value)
+			if taken[value] {
+				w.s.fail("delivery", "%q has taken %s, and so has another", b.commands[0].words, value)
 			}
+			taken[value] = true
 		}
 		if len(owned) > 1 {
 			w.s.fail("delivery", "%q has taken %v", b.commands[0].words, owned)
@@ -212,14 +258,14 @@ func (w *waits) judgeWaiters() {
 	}
 }
 
-// judgeHangUp is for an entry that b has taken.
-func (w *waits) judgeHangUp(b *blocked, e family.Reply) {
-	sent := w.added[e.Elements[1].Elements[1].Text]
+// judgeHangUp is for a value that b has taken.
+func (w *waits) judgeHangUp(b *blocked, value string) {
+	sent := w.added[value]
 	if !slices.ContainsFunc(b.streams, func(st *stream) bool {
 		pt := st.port
 		return pt.parked == 0 || pt.closedAt == 0 || pt.closedAt >= sent
 	}) {
-		w.s.fail("delivery", "%q has taken %v, which was added after its client was known to have gone", b.commands[0].words, e)
+		w.s.fail("delivery", "%q has taken %v, which was added after its client was known to have gone", b.commands[0].words, value)
 	}
 }
 
@@ -241,6 +287,8 @@ func (w *waits) judgeReply(b *blocked, st *stream, reply resp.Reply, owned []str
 		s.mark("wait.timed-out")
 	case b.consumer == "":
 		w.judgeStart(b, ids[0])
+	case st.port.parked != 0 && w.lists:
+		s.mark("wait.popped")
 	case st.port.parked != 0:
 		s.mark("wait.delivered")
 	}

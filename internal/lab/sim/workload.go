@@ -164,7 +164,7 @@ func (s *sim) misdate(g cluster.GroupID) {
 func (s *sim) useLibrary(g cluster.GroupID) {
 	l := s.libraries[int(g)+len(s.groups)*s.rand.IntN(len(s.libraries)/len(s.groups))]
 	if s.chance(0.25) {
-		l.run(s.anyRead(g), settle.Request[*clientCall]{Kind: settle.Read, Spread: s.chance(0.5)}, nil)
+		l.run(s.anyRead(g), settle.Request[*clientCall]{Kind: settle.Read, Spread: s.chance(0.5), Joined: s.bundledWith()}, nil)
 		return
 	}
 	r := settle.Request[*clientCall]{Kind: settle.Write, Fresh: s.chance(0.9), Once: s.chance(0.3)}

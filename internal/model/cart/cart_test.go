@@ -28,6 +28,8 @@ func TestAWatchBelievesOnlyWhatThePartsBearOut(t *testing.T) {
 		"open sold lock note":          Pending,
 		"open sold sold note":          Sold,
 		"open sold sold refund":        Pending,
+		"open sold other -":            Pending,
+		"void void other -":            Void,
 		"open void void -":             Pending,
 		"void void - -":                Void,
 		"void void lock note":          Torn,

@@ -60,11 +60,12 @@ func (w *Watch) Look(read Reader) State {
 	has := func(marks ...State) bool {
 		return slices.ContainsFunc(values[1:], func(part []string) bool { return slices.Contains(marks, State(part[0])) })
 	}
-	lost := func(part []string) bool { return State(part[0]) != Sold && part[1] == "" }
+	unsold := func(part []string) bool { return State(part[0]) != Sold }
+	lost := func(part []string) bool { return unsold(part) && part[1] == "" }
 	switch {
 	case values[0][1] == RefundWanted, record != Refunded && has(Refunded):
 		return Pending
-	case (record == Open || record == Sold) && !has("", Locked, Void):
+	case (record == Open || record == Sold) && !slices.ContainsFunc(values[1:], unsold):
 		return Sold
 	case record != Sold && record != Void && record != Refunded:
 		return Pending

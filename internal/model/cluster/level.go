@@ -28,8 +28,10 @@ const (
 	CollectionLevel Level = 11 // the types of collection, their commands, and the kinds of reply that those give
 	WarningLevel    Level = 11 // a node warns its neighbours that it may pause
 	CartLevel       Level = 11 // the calls of carts, and the keys that those add to a list
+	NamedGroupLevel Level = 11 // CANCEL, FATE and TERM take GROUP
 	BundleLevel     Level = 11 // nodes take ENCODED VALUES
 	ArchiveLevel    Level = 11 // nodes give an archive their entries and its cuts
+	LeadLevel       Level = 11 // entries, snapshots and messages can narrow the lead of IDs
 	NodeCheckLevel  Level = 11 // one check confirms the reads of all the groups that a node leads
 )
 

@@ -1,6 +1,8 @@
 package cluster
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -17,6 +19,11 @@ type Settings struct {
 	Retention       time.Duration `json:"retention_ns"`
 	ReplaceAfter    time.Duration `json:"replace_after_ns"` // 0 for never
 	SuspectAfter    time.Duration `json:"suspect_after_ns"`
+
+	// IDLead shortens the wait after a loss of writes from 61 s to itself and a second. It is off, which is 0 and means a
+	// minute, because a gateway whose clock is faster than that cannot write, and it can never be raised again.
+	// Set it if all clocks are synchronized. See journal/340-a-shorter-lead-for-ids.md.
+	IDLead time.Duration `json:"id_lead_ns,omitzero"`
 }
 
 // The limits of the retention period. A node that does not know a group's period
@@ -54,7 +61,8 @@ type Setting struct {
 
 	field       func(*Settings) *time.Duration
 	least, most time.Duration
-	rule        string // the limits, in words
+	rule        string        // the limits, in words
+	unset       time.Duration // what 0 in the field stands for
 }
 
 // AllSettings lists the fields of [Settings], but for its version.
@@ -78,10 +86,25 @@ var AllSettings = []Setting{{
 	Name: "suspect-after", Help: "the shortest silence for which a leader is replaced; a link's jitter lengthens it, up to the election timeout",
 	field: func(s *Settings) *time.Duration { return &s.SuspectAfter },
 	least: 10 * time.Millisecond, most: time.Minute, rule: "between 10ms and 1m",
+}, {
+	Name: "id-lead", Help: "how far ahead a request ID may be dated; new IDs wait so long after a restore. It can only be lowered",
+	field: func(s *Settings) *time.Duration { return &s.IDLead },
+	least: time.Second, most: time.Minute, rule: "between 1s and 1m", unset: time.Minute,
 }}
 
+// CheckAfter returns an error if s may not follow old, in a cluster at that level.
+func (s Settings) CheckAfter(old Settings, level Level) error {
+	switch {
+	case s.IDLead != 0 && level < LeadLevel:
+		return errors.New("id-lead needs the upgrade to be finalized; see 'verdict upgrade status'")
+	case old.IDLead != 0 && (s.IDLead == 0 || s.IDLead > old.IDLead):
+		return fmt.Errorf("id-lead is %v, and cannot be raised: the restore of an earlier backup could then execute an ID twice", old.IDLead)
+	}
+	return s.Check()
+}
+
 // Get returns this setting's value in s.
-func (x Setting) Get(s Settings) time.Duration { return *x.field(&s) }
+func (x Setting) Get(s Settings) time.Duration { return cmp.Or(*x.field(&s), x.unset) }
 
 // Choices are values for some of the settings, by name.
 type Choices map[string]time.Duration
@@ -115,18 +138,22 @@ func SettingNamed(name string) (Setting, error) {
 // With returns s with the chosen values in place of its own.
 func (s Settings) With(c Choices) Settings {
 	for _, x := range AllSettings {
-		if value, chosen := c[x.Name]; chosen {
+		if value, chosen := c[x.Name]; chosen && value == x.unset {
+			*x.field(&s) = 0
+		} else if chosen {
 			*x.field(&s) = value
 		}
 	}
 	return s
 }
 
-// Choices returns all of s's values, by name.
+// Choices returns s's values, by name. It leaves out those that are unset, whose names the release before may not know.
 func (s Settings) Choices() Choices {
 	c := Choices{}
 	for _, x := range AllSettings {
-		c[x.Name] = x.Get(s)
+		if x.unset == 0 || x.Get(s) != x.unset {
+			c[x.Name] = x.Get(s)
+		}
 	}
 	return c
 }

@@ -9,6 +9,7 @@ type Page struct {
 	Tag        []byte // of the keys that are wanted
 	WholeGroup bool   // all of the group's are
 	KeysOnly   bool   // List: leave out the values
+	Messages   bool   // Changes: give those, and no changes to keys
 	Count      uint32
 
 	Cursor uint64 // List: where to go on. Changes: the index of an entry
@@ -20,6 +21,7 @@ const (
 
 	wholeGroupFlag = 1 << 0
 	keysOnlyFlag   = 1 << 1
+	messagesFlag   = 1 << 2
 
 	// PageBytes is the size at which a page ends. It may be longer only if it has a single key or change.
 	PageBytes = 128 << 10
@@ -34,6 +36,9 @@ func NewPage(buf []byte, kind QueryKind, p Page) Query {
 	if p.KeysOnly {
 		flags |= keysOnlyFlag
 	}
+	if p.Messages {
+		flags |= messagesFlag
+	}
 	q := append(binary.LittleEndian.AppendUint32(append(buf[:0], byte(kind)), MaxReply), flags)
 	q = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint32(q, p.Count), p.Cursor)
 	return append(binary.LittleEndian.AppendUint32(q, p.Skip), p.Tag...)
@@ -45,7 +50,7 @@ func (q Query) IsPage() bool { return q.Kind() == List || q.Kind() == Changes }
 // Page returns the arguments of a List or a Changes. The tag points into q.
 func (q Query) Page() Page {
 	return Page{
-		Tag: q[pageHeader:], WholeGroup: q[5]&wholeGroupFlag != 0, KeysOnly: q[5]&keysOnlyFlag != 0,
+		Tag: q[pageHeader:], WholeGroup: q[5]&wholeGroupFlag != 0, KeysOnly: q[5]&keysOnlyFlag != 0, Messages: q[5]&messagesFlag != 0,
 		Count: binary.LittleEndian.Uint32(q[6:]), Cursor: binary.LittleEndian.Uint64(q[10:]), Skip: binary.LittleEndian.Uint32(q[18:]),
 	}
 }

@@ -6,16 +6,18 @@ import (
 
 // Encoded is a [List] as the log holds it.
 //
-//	effect = kind | len key | [type | len value | uvarint deadline]     the last three if it takes a version
+//	effect = kind | len key | [type | len value | uvarint deadline]     the last three if it takes a version, or is a message
 type Encoded []byte
 
 // Encodable reports whether e is of a kind that Append knows.
-func (e *Effect) Encodable() bool { return Put <= e.Kind && e.Kind <= WatchAbsent }
+func (e *Effect) Encodable() bool {
+	return Put <= e.Kind && e.Kind <= WatchAbsent || e.Kind.IsMessage()
+}
 
 // Append appends an effect that is [Effect.Encodable].
 func (b Encoded) Append(e *Effect) Encoded {
 	b = append(binary.AppendUvarint(append(b, byte(e.Kind)), uint64(len(e.Key))), e.Key...)
-	if !e.Kind.TakesVersion() {
+	if !e.Kind.TakesVersion() && !e.Kind.IsMessage() {
 		return b
 	}
 	b = append(binary.AppendUvarint(append(b, byte(e.Type)), uint64(len(e.Value))), e.Value...)
@@ -34,7 +36,7 @@ func (b Encoded) AppendTo(list List) List {
 func (b Encoded) cut(e *Effect) (rest Encoded) {
 	e.Kind = Kind(b[0])
 	e.Key, b = cutBytes(b[1:])
-	if !e.Kind.TakesVersion() {
+	if !e.Kind.TakesVersion() && !e.Kind.IsMessage() {
 		return b
 	}
 	e.Type = Type(b[0])

@@ -8,7 +8,7 @@ type Effect struct {
 	Type   Type   // Put
 	Offset uint32 // Patch
 	Key    []byte
-	Value  []byte // Put, Append, Patch
+	Value  []byte // Put, Append, Patch, or a message
 
 	// Deadline is the reading of the group's stopwatch at which the key expires after a Put
 	// or a SetDeadline, or 0 for never. It is after the present reading.
@@ -28,7 +28,14 @@ const (
 	WatchAbsent // remember that the key is absent at the instant of the last token
 	Expire      // the key's deadline has come; no write makes this effect, and it is only reported
 	Patch       // overwrite its value from Offset on, after zeros if it is shorter; the log never holds this effect
+
+	// From level 11. The key is a channel and the value a message, which only the feed is given.
+	Publish
+	ShardPublish // on a channel of SPUBLISH, which has names of its own
 )
+
+// IsMessage reports whether an effect of kind k is a Publish or a ShardPublish.
+func (k Kind) IsMessage() bool { return k >= Publish }
 
 // TakesVersion reports whether an effect of kind k takes the group's next version.
 func (k Kind) TakesVersion() bool {
@@ -42,7 +49,7 @@ func (k Kind) KeepsValue() bool { return k == Append || k == SetDeadline || k ==
 func (k Kind) NeedsKey() bool { return k.KeepsValue() || k == Delete }
 
 // ChangesKey reports whether an effect of kind k changes its key.
-func (k Kind) ChangesKey() bool { return k != TakeToken && k != WatchAbsent }
+func (k Kind) ChangesKey() bool { return k != TakeToken && k != WatchAbsent && !k.IsMessage() }
 
 // A Type says what a key's value is. Only commands interpret it.
 type Type uint8

@@ -11,7 +11,7 @@ import (
 // An ID names a request. It is a UUIDv7, whose first 48 bits date it, or else it is brief.
 type ID [16]byte
 
-// MaxLead is how far ahead of group time an ID may be dated.
+// MaxLead is how far ahead of group time an ID may be dated, unless the setting id-lead is lower.
 const MaxLead = time.Minute
 
 // ErrBadID is returned for text that is not a UUIDv7.

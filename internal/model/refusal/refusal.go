@@ -55,7 +55,7 @@ var All = []Refusal{
 	{"NOPERM", "The user's [role](security.md#who-may-do-what) is too low", NotThisCopy, Mended},
 	{"NOSCRIPT", "This node or proxy does not know that [script](#scripts)", NotThisCopy, Mended},
 	{"EXECABORT", "The [transaction](#transactions) was discarded", NotThisCopy, Mended},
-	{"IDAHEAD", "The ID is dated over a minute ahead of the group's clock", NotThisCopy, Mended},
+	{"IDAHEAD", "The ID is dated too far ahead of the group's clock: by default, over a minute", NotThisCopy, Mended},
 	{"NOTREADY", "The node or proxy is starting, stopping, [full](connections.md#back-pressure) or without a leader; or a plain write at a node was [late](#late-writes) or [cancelled](#a-backlog-after-an-election)", NotThisCopy, Again},
 	{"COPYREFUSED", "A write with [`ONCE`](#once) could not be begun, or a plain one [repeats an abandoned pipeline](#late-writes)", NotThisCopy, SameID},
 	{"UNKNOWN", "The node or proxy is cut off; the write may still take effect later", Perhaps, SameID},

@@ -1,6 +1,8 @@
 package syntax
 
 import (
+	"math"
+
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/value"
 )
@@ -12,7 +14,7 @@ type Block struct {
 	IsEmpty func(value.Value) bool // whether a reply is one to wait after. The last such is given when the time is up.
 
 	// A write must have a Probe, so that waiting logs nothing: a read that gives the write's reply if that would be empty.
-	// A read may have one, whose first reply gives Fix the query to run from then on.
+	// A read may have one, whose first reply gives Fix the query to run from then on. Only a probe's keys are waited on.
 	Probe command.Query
 	Fix   func(q command.Query, probed value.Value) command.Query
 
@@ -23,3 +25,11 @@ type Block struct {
 	// Line is set if the command takes what it finds. Of those that wait on one key in the same line, a change wakes only the first.
 	Line string
 }
+
+// maxTimeout is in milliseconds. Redis adds it to the time of day.
+const maxTimeout = math.MaxInt64 - 1<<42
+
+const (
+	errNegativeTimeout Failure = "ERR timeout is negative"
+	errLongTimeout     Failure = "ERR timeout is out of range"
+)

@@ -160,6 +160,9 @@ func (c *checker) call(call command.Call, reads bool) {
 		c.note(ErrEncoding)
 		return
 	}
+	if cmd.IsScript() {
+		c.note(CheckScriptLevel(args[1], c.level))
+	}
 	if len(args) > command.MaxWords {
 		c.note(ErrTooLarge)
 	}

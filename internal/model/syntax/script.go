@@ -1,10 +1,31 @@
 package syntax
 
-// MaxScript bounds the bytes of a script's source.
-const MaxScript = 32 << 10
+import "github.com/tallyhoe/verdict/internal/model/cluster"
+
+// MaxScript bounds the bytes of a script's source. BullMQ has one of 39 KiB. The last release cannot run one over oldMaxScript.
+const (
+	MaxScript    = 48 << 10
+	oldMaxScript = 32 << 10
+)
+
+// ScriptLevel returns the level that a source needs, or 0 if any will do or none does.
+func ScriptLevel(source []byte) cluster.Level {
+	if oldMaxScript < len(source) && len(source) <= MaxScript {
+		return cluster.CollectionLevel
+	}
+	return 0
+}
+
+// CheckScriptLevel fails unless a cluster at level l has that.
+func CheckScriptLevel(source []byte, l cluster.Level) error {
+	if l < ScriptLevel(source) {
+		return Failure("ERR script too large: the limit is 32 KiB until 'verdict upgrade finalize'")
+	}
+	return nil
+}
 
 // ErrScriptTooLarge is the error for a longer one.
-const ErrScriptTooLarge Failure = "ERR script too large: the limit is 32 KiB"
+const ErrScriptTooLarge Failure = "ERR script too large: the limit is 48 KiB"
 
 // ScriptKeys finds the keys of EVAL script numkeys key… arg…
 func ScriptKeys(args [][]byte) (KeyRange, error) {

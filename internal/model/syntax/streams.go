@@ -2,7 +2,6 @@ package syntax
 
 import (
 	"bytes"
-	"math"
 	"slices"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
@@ -100,9 +99,9 @@ func parseTimeout(word []byte) (int64, error) {
 	case err != nil:
 		return 0, Failure("ERR timeout is not an integer or out of range")
 	case ms < 0:
-		return 0, Failure("ERR timeout is negative")
-	case ms > math.MaxInt64-1<<42: // Redis adds it to the time of day
-		return 0, Failure("ERR timeout is out of range")
+		return 0, errNegativeTimeout
+	case ms > maxTimeout:
+		return 0, errLongTimeout
 	default:
 		return ms, nil
 	}

@@ -32,7 +32,10 @@ func PrefixOf(key []byte) Prefix { return key[:bytes.IndexByte(key, '}')+1] }
 // They take the same arguments, but a script has the Prefix itself as a first key, since it may have no other.
 var Hiding = func() map[string]*Command {
 	twins := map[string]*Command{}
-	for name, number := range map[string]uint8{"eval": 177, "eval_ro": 178, "zmpop": 179, "xread": 187, "xreadgroup": 188, "holdbest": 189} {
+	for name, number := range map[string]uint8{
+		"eval": 177, "eval_ro": 178, "zmpop": 179, "xread": 187, "xreadgroup": 188, "holdbest": 189,
+		"lmpop": 49, "blpop": 50, "brpop": 51, "blmpop": 52, "bzpopmin": 53, "bzpopmax": 54, "bzmpop": 55,
+	} {
 		twin := *byName[name]
 		twin.Number, twin.Level = number, cluster.CollectionLevel
 		twins[name] = &twin

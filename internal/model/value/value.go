@@ -24,7 +24,7 @@ type Head struct {
 	// ZeroWon goes with the Integer 0, and says that it is a sum or a length, and not the 0 of a write that lost.
 	ZeroWon bool
 
-	// Misleads goes with a Nil that has won, or with Bytes or an Array that have lost, as from SET with GET.
+	// Misleads goes with a Nil that has won, or with Bytes, an Array or an Integer that have lost, as from SET with GET or LINSERT.
 	Misleads bool
 
 	// N is an Integer's number, the size of the body if there is one, or what an OutOfMemory was short of.
@@ -67,7 +67,7 @@ const (
 )
 
 // misleading are the kinds that can have [Head.Misleads]. Their codes then count down from lastCode.
-var misleading = [...]Kind{Nil, Bytes, Array}
+var misleading = [...]Kind{Nil, Bytes, Array, Integer}
 
 const lastCode = 31
 
@@ -119,7 +119,7 @@ func (h Head) Won() bool {
 	case 0, Nil, NilArray:
 		return h.Misleads
 	case Integer:
-		return h.N != 0 || h.ZeroWon
+		return h.N != 0 && !h.Misleads || h.ZeroWon
 	case Set: // of the members that it took
 		return h.N != 0
 	}

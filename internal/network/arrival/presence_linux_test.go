@@ -98,3 +98,66 @@ func TestUnreadRepliesDoNotHideAHalfCloseBehindAFullWindow(t *testing.T) {
 		t.Error("the lease is still renewed")
 	}
 }
+
+// The kernel counts all of a buffer's memory until its last byte has been read.
+func TestAWindowThatIsShutWithLittleUnreadHidesAHangUp(t *testing.T) {
+	client, accept := connect(t, "tcp")
+	c := accept()
+	if c.kernel.Input().Segment == 0 {
+		t.Skip("this kernel does not show the window")
+	}
+	must(t, c.Conn.(*net.TCPConn).SetReadBuffer(4<<10))
+	const little = 100
+	var l lease.Lease
+	for tries := 0; c.kernel.Unread() != little || c.kernel.Input().Window != 0; tries++ {
+		if tries == 20 {
+			t.Skip("this kernel opens its window when little is unread")
+		}
+		fill(client)
+		if unread := c.kernel.Unread(); unread > little {
+			l = next(t, c, unread-little)
+		}
+	}
+	client.Close()
+	closed := Now()
+	time.Sleep(2 * lease.Beat)
+	if seen := c.Seen(Now(), Now()); seen > closed {
+		t.Errorf("the client has hung up at %v, and is seen at %v", closed, seen)
+	}
+	if !c.Hidden() {
+		t.Error("the reader is not told to read on")
+	}
+	time.Sleep(overBound)
+	if !lateByClient(l) {
+		t.Error("the lease is still renewed")
+	}
+}
+
+// The reader has been to the end of the input, and is then busy for longer than a lease. The bytes stand for records of TLS.
+func TestABusyReaderSeesAClientWithTLSUntilAnAlertMayHaveCome(t *testing.T) {
+	ways := map[string]func(*testing.T, net.Conn, *Conn){
+		"waits":  func(*testing.T, net.Conn, *Conn) {},
+		"half":   func(_ *testing.T, client net.Conn, _ *Conn) { closeWrite(client) },
+		"unread": func(_ *testing.T, client net.Conn, _ *Conn) { io.WriteString(client, "an alert") },
+		"taken by TLS": func(t *testing.T, client net.Conn, c *Conn) {
+			io.WriteString(client, "a write, and an alert")
+			next(t, c, 100)
+		},
+	}
+	for _, network := range []string{"tcp", "unix"} {
+		for way, leave := range ways {
+			t.Run(network+" "+way, func(t *testing.T) {
+				client, accept := connect(t, network)
+				c := accept()
+				c.Encrypted = true
+				idle(c)
+				leave(t, client, c)
+				l := c.Lease(Now())
+				time.Sleep(overBound)
+				if late := lateByClient(l); late != (way != "waits") {
+					t.Errorf("the write is late: %v", late)
+				}
+			})
+		}
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"strconv"
 
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/network/resp"
 	"github.com/tallyhoe/verdict/internal/settle"
@@ -13,8 +14,21 @@ func appendCommand(dst []byte, words ...string) []byte { return resp.AppendBulks
 
 func appendPing(dst []byte) []byte { return appendCommand(dst, "PING") }
 
+// A groupName is the encoded words GROUP g, or nothing for a cluster that does not take them.
+// With them, no other group can answer for this one, should its keys ever be divided.
+type groupName []byte
+
+func nameOf(g cluster.GroupID) groupName { return appendTerm(nil, "GROUP", uint64(g)) }
+
+func (g groupName) words() int { return min(len(g), 2) }
+
+func appendCancel(dst []byte, key string, id outcome.ID, g groupName) []byte {
+	dst = resp.AppendArray(dst, 3+g.words())
+	return append(appendID(resp.AppendBulk(resp.AppendBulk(dst, "CANCEL"), key), id), g...)
+}
+
 // appendRequest leaves the end of any lease to [conn.appendLeaseEnd].
-func appendRequest(dst []byte, r *Request, fence uint64) []byte {
+func appendRequest(dst []byte, r *Request, fence uint64, g groupName) []byte {
 	words := r.Data.Words
 	if r.Lease != nil {
 		words++
@@ -30,19 +44,19 @@ func appendRequest(dst []byte, r *Request, fence uint64) []byte {
 		dst = resp.AppendArray(dst, 2+words)
 		dst = appendID(resp.AppendBulk(dst, "REQ"), r.ID)
 	default:
-		dst = resp.AppendArray(dst, 5+words)
+		dst = resp.AppendArray(dst, 5+g.words()+words)
 		dst = appendID(resp.AppendBulk(dst, "REQ"), r.ID)
-		dst = appendTerm(resp.AppendBulk(dst, "FAILFAST"), "TERM", fence)
+		dst = append(appendTerm(resp.AppendBulk(dst, "FAILFAST"), "TERM", fence), g...)
 	}
 	return append(dst, r.Data.Body...)
 }
 
 // appendFate asks about IDs of any of a group's slots under one key: outcomes are
 // kept by group, and the key serves only to name it.
-func appendFate(dst []byte, key string, term uint64, ids []outcome.ID) []byte {
-	dst = resp.AppendArray(dst, 4+len(ids))
+func appendFate(dst []byte, key string, term uint64, g groupName, ids []outcome.ID) []byte {
+	dst = resp.AppendArray(dst, 4+g.words()+len(ids))
 	dst = resp.AppendBulk(resp.AppendBulk(dst, "FATE"), key)
-	dst = appendTerm(dst, "TERM", term)
+	dst = append(appendTerm(dst, "TERM", term), g...)
 	for _, id := range ids {
 		dst = appendID(dst, id)
 	}

@@ -6,11 +6,19 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/settle"
 )
 
 // signOfLife is for how long any reply of a node shows that the client can reach it.
 // It is the least time for which a ping goes unanswered before another node is called silent.
 const signOfLife = 10 * time.Millisecond
+
+// seemsAlive reports whether the client need not ask n for a sign of life. One that has come since any node last
+// failed holds for an election timeout: each search would otherwise keep a LOCATE going to every node, just when they are busiest.
+func (n *node) seemsAlive(now settle.Time) bool {
+	heard, failed := settle.Time(max(n.heard.Load(), n.pushed.Load())), settle.Time(n.client.nodeFailed.Load())
+	return heard > min(now, max(failed, now-n.client.electionTimeout()))-signOfLife
+}
 
 // A location is a node's word on who leads a group.
 type location struct {
@@ -20,8 +28,8 @@ type location struct {
 
 // A locator bounds the LOCATEs to one node, however many groups search and however often.
 //
-// A node pushes every change of a leader. So its answer for a group holds until such a push,
-// or until a connection ends, and asking again can show only that the node is alive. Any reply
+// A node names its groups' leaders when a connection opens, and pushes every change. So its
+// answer is known until a connection ends, and asking can show only that the node is alive. Any reply
 // shows that for all groups. Its lock is taken after a group's.
 //
 // Invariants:
@@ -79,7 +87,15 @@ func (l *locator) lost(g *group) {
 	clear(l.waiting)
 }
 
-// outdate reports a push about g.
+// hear takes a push about g.
+func (l *locator) hear(g *group, answer location) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.answers[g] = answer
+	delete(l.waiting, g)
+}
+
+// outdate reports a push about g that cannot stand for an answer.
 func (l *locator) outdate(g *group) {
 	l.mu.Lock()
 	defer l.mu.Unlock()

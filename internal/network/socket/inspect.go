@@ -5,8 +5,6 @@ import (
 	"sync"
 	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 // An Inspector asks the kernel about a connection's input, from any goroutine. Only
@@ -27,10 +25,7 @@ func QueueIsEmpty(l net.Listener) (empty bool) {
 	if sock, ok := l.(syscall.Conn); ok {
 		i.raw, _ = sock.SyscallConn()
 	}
-	i.control(func(fd uintptr) {
-		ready, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0)
-		empty = ready == 0 && err == nil
-	})
+	i.control(func(fd uintptr) { empty = hasNoInput(fd) })
 	return empty
 }
 
@@ -82,15 +77,25 @@ type Input struct {
 	LeastTrip time.Duration
 	Resent    int // segments that this side has had to send again
 	Window    int // bytes that the other side may still send, or 0 before Linux 6.2
+	Segment   int // the size of the other side's full segments, as far as they have shown it. It too is 0 before Linux 6.2
 
 	Unanswered int           // probes, or copies of one segment, since the other side was last heard
 	Resending  time.Duration // for so long at least, one segment has gone unacknowledged
 	Shut       bool          // data waits for the other side's window. TCP then sends no keepalive, and probes ever more rarely
 	Deficit    int32         // segments without data that have left, less all that have come. It rises with each lost probe
+
+	Unsent    int           // bytes that have been written, and have yet to leave
+	Trip      time.Duration // the smoothed round trip
+	Passed    bool          // the other side lacks a segment, and has a later one
+	Reordered uint32        // how often such a segment was only late
 }
 
 // Silence returns for how long the other side has sent nothing, or has seemed to receive nothing.
 func (in Input) Silence() time.Duration { return max(min(in.SinceAck, in.SinceData), in.Resending) }
+
+// WindowIsShut reports whether the other side is known to have no room for a full segment. That can be so with
+// a single byte unread, since the kernel counts all of a buffer's memory until the last of it has been read.
+func (in Input) WindowIsShut() bool { return in.Window < in.Segment }
 
 // Input is zero for anything but TCP.
 func (i Inspector) Input() Input { return inputQuery.ask(i) }

@@ -24,11 +24,12 @@ func (noInput) Temporary() bool { return true }
 // Attach has loops watch c in the runtime's place. Nothing else may use c meanwhile.
 func (c *Conn) Attach(loops *reactor.Pool) {
 	p := &polled{local: c.LocalAddr(), remote: c.RemoteAddr()}
-	p.in.setUp()
-	p.out.setUp()
+	p.in.changed, p.out.changed = make(chan struct{}, 1), make(chan struct{}, 1)
 	p.in.ready.Store(true)
 	p.file = loops.Watch(c.stream, p.notify)
-	p.control, _ = p.file.SyscallConn()
+	raw, _ := p.file.SyscallConn()
+	p.fd = ^uintptr(0) // which no call takes, if the socket is closed already
+	raw.Control(func(fd uintptr) { p.fd = fd })
 	c.stream, c.raw, c.polled = p, rawPolled{p}, p
 }
 
@@ -47,13 +48,16 @@ func (c *Conn) Unattended() bool { return c.polled != nil && c.polled.in.ready.L
 // A polled is a socket whose readiness comes from a [reactor.Pool]. A read that leaves room in
 // its buffer has emptied the socket, so the next needs no system call to find that there is no input.
 type polled struct {
-	file          reactor.Watched
-	control       syscall.RawConn
-	local, remote net.Addr
+	// fd is that of file, whose own Control is three more misses of the cache away.
+	fd     uintptr
+	inUse  sync.RWMutex // is read-locked while it is used, so that Close does not give it to another socket meanwhile
+	closed atomic.Bool
+	unsure atomic.Bool // see [reactor.Unsure]
 
 	in, out direction
-	unsure  atomic.Bool // see [reactor.Unsure]
-	closed  atomic.Bool
+
+	file          reactor.Watched
+	local, remote net.Addr
 }
 
 // A direction is the state of a socket's input or of its output.
@@ -66,16 +70,6 @@ type direction struct {
 	expired atomic.Bool
 	mu      sync.Mutex
 	timer   *time.Timer
-
-	// These save a closure for each call.
-	attempt func(fd uintptr) bool
-	done    bool
-	try     func(fd uintptr)
-}
-
-func (d *direction) setUp() {
-	d.changed = make(chan struct{}, 1)
-	d.try = func(fd uintptr) { d.done = d.attempt(fd) }
 }
 
 func (d *direction) wake() {
@@ -139,11 +133,10 @@ func (p *polled) do(d *direction, attempt func(fd uintptr) bool) error {
 			return os.ErrDeadlineExceeded
 		}
 		if d.ready.Swap(false) || d == &p.out || p.unsure.Load() {
-			d.attempt = attempt
-			if p.control.Control(d.try) != nil {
-				return net.ErrClosed
-			} else if d.done {
-				return nil
+			done := false
+			err := p.control(func(fd uintptr) { done = attempt(fd) })
+			if done || err != nil {
+				return err
 			}
 		}
 		if d.task.Load() != nil {
@@ -158,6 +151,17 @@ func (p *polled) do(d *direction, attempt func(fd uintptr) bool) error {
 		}
 		d.waiting.Store(false)
 	}
+}
+
+// control calls f, which must not block, unless p is closed.
+func (p *polled) control(f func(fd uintptr)) error {
+	p.inUse.RLock()
+	defer p.inUse.RUnlock()
+	if p.closed.Load() {
+		return net.ErrClosed
+	}
+	f(p.fd)
+	return nil
 }
 
 // Read is never called, since a [Conn] has its own.
@@ -180,7 +184,7 @@ func (p *polled) Write(b []byte) (n int, err error) {
 }
 
 func (p *polled) CloseWrite() (err error) {
-	closed := p.control.Control(func(fd uintptr) { err = syscall.Shutdown(int(fd), syscall.SHUT_WR) })
+	closed := p.control(func(fd uintptr) { err = closeWrite(fd) })
 	return cmp.Or(closed, err)
 }
 
@@ -188,7 +192,9 @@ func (p *polled) Close() error {
 	if p.closed.Swap(true) {
 		return net.ErrClosed
 	}
+	p.inUse.Lock()
 	err := p.file.Close()
+	p.inUse.Unlock()
 	p.SetDeadline(time.Now()) // which wakes whoever waits, and stops the timers
 	return err
 }
@@ -207,6 +213,6 @@ func (p *polled) SyscallConn() (syscall.RawConn, error) { return rawPolled{p}, n
 
 type rawPolled struct{ p *polled }
 
-func (r rawPolled) Control(f func(uintptr)) error    { return r.p.control.Control(f) }
+func (r rawPolled) Control(f func(uintptr)) error    { return r.p.control(f) }
 func (r rawPolled) Read(f func(uintptr) bool) error  { return r.p.do(&r.p.in, f) }
 func (r rawPolled) Write(f func(uintptr) bool) error { return r.p.do(&r.p.out, f) }

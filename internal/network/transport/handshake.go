@@ -36,10 +36,16 @@ type conn struct {
 	tcp      *wire
 	preamble Preamble
 	dialled  *tls.Config // the settings of the handshake, if this end dialled
+	release  func()      // see [fastexit.CloseFirst]; nil unless it is a control lane to a neighbour
 }
 
 // Close does not say goodbye in TLS, which could block.
-func (c *conn) Close() error { return c.tcp.Close() }
+func (c *conn) Close() error {
+	if c.release != nil {
+		c.release()
+	}
+	return c.tcp.Close()
+}
 
 // dial does the dialler's part of the handshake, all but [conn.confirm].
 func (t *Transport) dial(ctx context.Context, addr string, to cluster.NodeID, lane Lane) (*conn, error) {

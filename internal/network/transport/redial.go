@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/sys/fastexit"
 	"github.com/tallyhoe/verdict/internal/sys/reactor"
 )
 
@@ -176,6 +177,10 @@ func (l *link) dialOnce(ctx context.Context, reached func()) (ok bool) {
 	}
 	if errors.Is(err, errSuperseded) && l.t.cfg.Superseded != nil {
 		l.t.cfg.Superseded(attempt, l.addr)
+	}
+
+	if err == nil && l.lane == Control && l.toNeighbour() {
+		c.release = fastexit.CloseFirst(c.tcp) // its end starts the elections
 	}
 
 	l.mu.Lock()

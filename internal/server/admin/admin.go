@@ -14,9 +14,9 @@ import (
 
 // A Node is what the pages are about.
 type Node interface {
-	// Ready returns nil if the node has rejoined every group and its replicas
-	// have leaders, and otherwise what it is waiting for.
-	Ready() error
+	// Ready fails unless the node has rejoined every group, and most of its replicas
+	// have leaders. If some have none, the remark says so.
+	Ready() (remark string, err error)
 
 	// Measure reads the node's own figures.
 	Measure() Measures
@@ -40,20 +40,23 @@ func Handler(n Node, more ...prometheus.Collector) http.Handler {
 }
 
 // Probes returns the pages that every process has: /healthz, /readyz and /metrics.
-func Probes(ready func() error, own ...prometheus.Collector) *http.ServeMux {
+func Probes(ready func() (remark string, err error), own ...prometheus.Collector) *http.ServeMux {
 	mux := http.NewServeMux()
-	mux.Handle("GET /healthz", probe(func() error { return nil }))
+	mux.Handle("GET /healthz", probe(func() (string, error) { return "", nil }))
 	mux.Handle("GET /readyz", probe(ready))
 	mux.Handle("GET /metrics", metrics(own))
 	return mux
 }
 
-func probe(check func() error) http.HandlerFunc {
+func probe(check func() (remark string, err error)) http.HandlerFunc {
 	return func(w http.ResponseWriter, _ *http.Request) {
-		if err := check(); err != nil {
+		switch remark, err := check(); {
+		case err != nil:
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
-			return
+		case remark != "":
+			io.WriteString(w, "ok, but "+remark+"\n")
+		default:
+			io.WriteString(w, "ok\n")
 		}
-		io.WriteString(w, "ok\n")
 	}
 }

@@ -19,9 +19,9 @@ func TestScriptsBehindACancelledOneAreCaught(t *testing.T) {
 		}
 	})
 	c := r.dial()
-	c.expect("PING", "PONG")
 	m := cluster.Map{Groups: slices.Repeat([]cluster.Group{{Leader: 1, Term: 99}}, testGroups)}
 	r.elect(&m, time.Hour)
+	c.expect("PING", "PONG") // input that is read late counts from the read before it, which must follow the election
 	c.expect("EVAL while(true)do(f)()end 1 a", "-NOTREADY …")
 	c.expect("EVAL while(true)do(f)()end 1 a", "-NOTREADY …")
 	r.with(func() {

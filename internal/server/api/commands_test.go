@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/core/feed"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
@@ -50,6 +51,32 @@ func TestSale(t *testing.T) {
 		APPEND c x                           -> 2
 		INCR c                               -> -ERR value is not an integer or out of range
 		STRLEN c                             -> 2`)
+}
+
+func TestAQuestionOrATermMayNameItsGroup(t *testing.T) {
+	r := start(t)
+	g := cluster.GroupOf(cluster.Slot([]byte("a")), r.Groups)
+	r.dial().script(strings.NewReplacer("$1", testID(1), "$2", testID(2), "$own", fmt.Sprint(g), "$other", fmt.Sprint(g+1)).Replace(`
+		REQ $1 FAILFAST TERM 7 GROUP $other INCR a -> -ERR the key is not in the group …
+		CANCEL a $1 GROUP $other                   -> -ERR the key is not in the group …
+		FATE a TERM 6 GROUP $other $1              -> -ERR the key is not in the group …
+		MULTI                                      -> OK
+		INCR a                                     -> QUEUED
+		REQ $1 FAILFAST TERM 7 GROUP $other EXEC   -> -ERR the key is not in the group …
+		REQ $1 FAILFAST TERM 7 GROUP $own INCR a   -> [committed 3 7 1 0 1]
+		CANCEL a $2 group $own                     -> [not-applied cancelled 0]
+		FATE a TERM 7 GROUP $own $1 $2             -> [[committed 3 7 1 0 1] [not-applied cancelled 0]]
+		REQ $1 FAILFAST TERM 7 GROUP $own          -> -ERR syntax error…
+		REQ $1 FAILFAST TERM 7 GROUP -1 INCR a     -> -ERR GROUP takes …
+		CANCEL a $1 GROUP                          -> -ERR wrong number …
+		FATE a TERM 7 GROUP $own                   -> -ERR wrong number …`))
+}
+
+func TestAStartingNodeDoesNotJudgeATransactionsGroup(t *testing.T) {
+	t.Parallel()
+	c := startDetached(t).dial()
+	c.send("MULTI", "INCR a", "REQ "+testID(1)+" FAILFAST TERM 7 GROUP 3 EXEC")
+	c.want("OK", "QUEUED", "-NOTREADY …")
 }
 
 func TestVerdicts(t *testing.T) {
@@ -290,20 +317,20 @@ func TestBeforeAttach(t *testing.T) {
 	})
 	c := r.dial()
 	c.script(`
-		PING            -> PONG
+		ECHO hello      -> hello
 		HELLO 3         -> %[server verdict version 7.2.0 …]
 		VERDICT INIT {} -> {}
 		VERDICT other   -> -ERR no such verb`)
-	c.send(times(100, "SET a 1")...) // they wait together, not each in turn
-	c.want(times(100, "-NOTREADY …")...)
+	c.send(append(times(100, "SET a 1"), "PING")...) // they wait together, not each in turn
+	c.want(times(101, "-NOTREADY …")...)
 
-	c.send("PING", "GET a")
-	c.want("PONG")
+	c.send("ECHO hello", "GET a", "PING")
+	c.want("hello")
 	r.Attach(1, r.adversary)
-	c.want("nil")
+	c.want("nil", "PONG")
 }
 
-// FuzzCommands holds that any words get one reply, and make only valid requests.
+// FuzzCommands holds that any words get one reply, or one for each channel, and make only valid requests.
 func FuzzCommands(f *testing.F) {
 	for _, s := range commands {
 		f.Add(s.name + " a 1")
@@ -313,7 +340,11 @@ func FuzzCommands(f *testing.F) {
 	f.Add("FATE a TERM 1 " + testID(1))
 	f.Add("SCAN 5 MATCH [^a-\\ COUNT 1")
 	f.Fuzz(func(t *testing.T, line string) {
-		c, next := dialPipe(t), "next"
+		if words := strings.Split(line, " "); strings.HasSuffix(strings.ToLower(words[0]), "subscribe") {
+			wantAReplyForEachChannel(t, line, max(len(words)-1, 1))
+			return
+		}
+		c, next := dialPipe(t, newAdversary(t)), "next"
 		if strings.EqualFold(line, "multi") {
 			next = "QUEUED"
 		}
@@ -324,10 +355,25 @@ func FuzzCommands(f *testing.F) {
 	})
 }
 
+// wantAReplyForEachChannel sends SUBSCRIBE or its like, which may get one error instead.
+func wantAReplyForEachChannel(t *testing.T, line string, channels int) {
+	quiet := newAdversary(t)
+	quiet.override = func(r *request.Request) {
+		r.Items = r.Items.With(command.Item{Version: 1, Value: feed.EmptyPage(nil, feed.Complete, feed.After(1))})
+	}
+	c := dialPipe(t, quiet)
+	c.flood(line, "RESET")
+	if first := c.receive(); fits(first, "[…subscribe …]") {
+		c.want(append(times(channels-1, "[…subscribe …]"), "RESET")...)
+	} else if second := c.receive(); !fits(first, "-…") || second != "RESET" && second != hungUp {
+		t.Errorf("%q did not get exactly one error: %q, %q", line, first, second)
+	}
+}
+
 // dialPipe connects to a new server without a socket, of which a fuzzer would run out.
-func dialPipe(t *testing.T) *client {
+func dialPipe(t *testing.T, backend *adversary) *client {
 	s := New(Config{})
-	s.Attach(1, newAdversary(t))
+	s.Attach(1, backend)
 	near, far := net.Pipe()
 	t.Cleanup(func() {
 		near.Close()

@@ -10,6 +10,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/front"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/flow"
+	"github.com/tallyhoe/verdict/internal/network/resp"
 )
 
 // smallTrust is the allowance of a lone connection, and a quarter of the node's total: 100 reads, or 25 small writes.
@@ -75,7 +76,7 @@ func (c *client) wantTagged(n int, want string) {
 func TestAClientThatKeepsItsCreditIsToldItsGrant(t *testing.T) {
 	c := startNarrow(t).dialWithCredit()
 	c.send("SET a 1")
-	c.want(fmt.Sprintf(">[credit %d %d %d 0]", smallTrust/(testGroups/2), flow.Initial().Span.Milliseconds(), smallTrust), "[1 OK]")
+	c.want(fmt.Sprintf(">[credit %d %d %d 0 0 0]", smallTrust/(testGroups/2), flow.Initial().Span.Milliseconds(), smallTrust), "[1 OK]")
 }
 
 func TestABusyNodeIsNotGivenMore(t *testing.T) {
@@ -228,4 +229,68 @@ func TestAClientThatKeepsItsCreditHasRoomAtTheHardLimit(t *testing.T) {
 	c.send("REQ " + testID(2) + large)
 	c.SetReadDeadline(time.Now().Add(testTimeout / 2))
 	c.wantTagged(1, "[committed …]")
+}
+
+func TestOneClientIsToldOfTheOverloadThatAnotherHasProved(t *testing.T) {
+	r := start(t)
+	teller, other := r.dialWithCredit(), r.dialWithCredit()
+	surge, overloaded := flow.Demand{Served: 1000, Offered: 3000, Backlog: time.Hour}, false
+	eventually(t, "the node reports an overload", func() bool {
+		teller.send("CLIENT SETINFO DEMAND nonsense")
+		_, err := teller.Write(resp.AppendBulks(nil, []string{"CLIENT", "SETINFO", "DEMAND", surge.String()}))
+		must(t, err)
+		teller.wantTagged(2, "OK")
+		other.send("SET a 1")
+		for line := other.receive(); strings.HasPrefix(line, ">"); line = other.receive() {
+			overloaded = overloaded || fits(line, ">[credit … 1]")
+		}
+		return overloaded
+	})
+}
+
+// A claimant has enough connections for its word to count, at a node of its own.
+type claimant struct {
+	r                      *rig
+	conns                  []*client
+	overloaded, bottleneck bool // the node has believed it
+}
+
+func newClaimant(t *testing.T, user string) *claimant {
+	r, _, _ := startWithUsers(t)
+	u := &claimant{r: r}
+	for range 8 {
+		c := r.dial()
+		c.do("HELLO 3 AUTH " + user + " " + user)
+		c.expect("CLIENT SETINFO CREDIT yes", "OK")
+		c.expect("CLIENT TAGGED", "OK")
+		u.conns = append(u.conns, c)
+	}
+	return u
+}
+
+func (u *claimant) claim() {
+	surge := flow.Demand{Served: 1000, Offered: 3000, Backlog: time.Hour}
+	for _, c := range u.conns {
+		for _, words := range [][]string{{"CLIENT", "SETINFO", "DEMAND", surge.String()}, {"CLIENT", "SETINFO", "BACKLOG", "3600000"}, {"GET", "a"}} {
+			_, err := c.Write(resp.AppendBulks(nil, words))
+			must(u.r.t, err)
+			for line := c.receive(); strings.HasPrefix(line, ">"); line = c.receive() {
+				u.overloaded = u.overloaded || fits(line, ">[credit … 1]")
+			}
+		}
+	}
+	u.bottleneck = u.bottleneck || u.r.Bottleneck()
+}
+
+func TestAReaderCanNeitherClaimAnOverloadNorMoveALeader(t *testing.T) {
+	reader, admin := newClaimant(t, "bob"), newClaimant(t, "ann")
+	eventually(t, "the admin is believed", func() bool {
+		reader.claim()
+		admin.claim()
+		return admin.overloaded && admin.bottleneck
+	})
+	reader.claim()
+	if reader.overloaded || reader.bottleneck {
+		t.Errorf("on a reader's word, the node is overloaded: %v, and a bottleneck: %v", reader.overloaded, reader.bottleneck)
+	}
 }

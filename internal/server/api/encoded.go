@@ -114,6 +114,9 @@ func (c *conn) startEncodedWrite(args [][]byte, a front.Attempt) error {
 	if err == nil && (!hasSoundReplies(args[4]) || command.Write(args[4]).HasPartWith(a.ID)) {
 		err = syntax.ErrEncoding
 	}
+	if err == nil && a.Named.Excludes(g) {
+		err = errOtherGroup
+	}
 	if err == nil {
 		err = c.RefuseIfWaiting(g, a)
 	}

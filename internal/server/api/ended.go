@@ -53,7 +53,7 @@ func (c *conn) noteEnd() {
 func (c *conn) noteHangUp() {
 	if c.Broken || socket.Inspect(c.rawSock).Peer() > socket.Open {
 		c.noteEnd()
-	} else if !isClosed(c.inputOver) && socket.Inspect(c.rawSock).Unread()+c.lookahead.Len() >= hidesHangUp {
+	} else if !isClosed(c.inputOver) && c.inputMayHideHangUp() {
 		// Only a reply can show if the client is still there, and a block sends none.
 		c.endBlocks()
 		c.MayHaveLeft = true
@@ -71,6 +71,12 @@ func (c *conn) endBlocks() {
 
 // hidesHangUp is so much unread input that the client's machine may be holding more, and a hang-up behind it.
 const hidesHangUp = 32 << 10
+
+func (c *conn) inputMayHideHangUp() bool {
+	kernel := socket.Inspect(c.rawSock)
+	unread := kernel.Unread()
+	return unread+c.lookahead.Len() >= hidesHangUp || unread > 0 && kernel.Input().WindowIsShut()
+}
 
 func isClosed(ch <-chan struct{}) bool {
 	select {

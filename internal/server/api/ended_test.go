@@ -3,6 +3,7 @@ package api
 import (
 	"net"
 	"runtime"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -10,6 +11,9 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/network/connlimit"
 )
+
+// distinct ends a write with a number. One that repeats that of a connection which was given up after a second would be refused as its copy.
+func distinct(write string, n int) string { return write + strconv.Itoa(n) }
 
 // Clients hang up while their group waits. The operator must still get in, to run recover.
 func TestClientsThatHaveHungUpKeepNoOperatorOut(t *testing.T) {
@@ -21,7 +25,7 @@ func TestClientsThatHaveHungUpKeepNoOperatorOut(t *testing.T) {
 	r.stall("a", true)
 	for i := range hangUps {
 		c := r.dial()
-		c.send("SET a 1")
+		c.send(distinct("SET a ", i))
 		r.waitSubmitted(i + 1)
 		c.Close()
 	}
@@ -109,7 +113,7 @@ func TestEndedConnectionsAreGivenUpWhenMemoryIsShort(t *testing.T) {
 	r.stall("a", true)
 	var clients []*client
 	for i := range hangUps {
-		clients = append(clients, r.halfClose("INCR a"))
+		clients = append(clients, r.halfClose(distinct("INCRBY a ", i)))
 		r.waitSubmitted(i + 1)
 	}
 	eventually(t, "their memory is freed", func() bool { return r.calls() <= room/endedCost })
@@ -131,7 +135,7 @@ func TestEndedConnectionsAreGivenUpWhenTheirInputFillsMemory(t *testing.T) {
 	r := start(t, func(s *Server) { s.Budget.Total = room })
 	r.stall("a", true)
 	for i := range hangUps {
-		r.halfClose("SET a "+strings.Repeat("x", 200<<10), "DBSIZE ALL")
+		r.halfClose(distinct("SET a "+strings.Repeat("x", 200<<10), i), "DBSIZE ALL")
 		r.waitSubmitted(i + 1)
 	}
 	eventually(t, "their memory is freed", func() bool { return r.Budget.All.Load() <= room })

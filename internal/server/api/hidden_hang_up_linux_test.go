@@ -9,6 +9,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/model/request"
 	"github.com/tallyhoe/verdict/internal/network/arrival"
+	"github.com/tallyhoe/verdict/internal/network/socket"
 )
 
 // hangUpUnseen has a client send writes to a stalled group until its own machine takes no more, and close.
@@ -70,10 +71,22 @@ func TestAHiddenHangUpEndsTheLeasesOfWritesThatHaveBegun(t *testing.T) {
 	eventually(t, "the lease has ended", func() bool { return l.Client.Seen(l.Sent, arrival.Now()) == lease.Past })
 }
 
-// The node must have stopped reading ahead. Until then the hang-up is on its way behind input that flows, and is not hidden.
+// readerSleeps reports whether c's reader waits, and is not reading ahead. The caller holds c's mutex, which keeps that so.
+// Only a reader that sleeps takes its signal.
+func readerSleeps(c *conn) bool {
+	select {
+	case c.wakeReader <- struct{}{}:
+	default:
+	}
+	return len(c.wakeReader) == 0
+}
+
+// The node must have stopped reading ahead, and its window must be full.
+// Until then the hang-up is on its way behind input that flows, and is not hidden.
 func TestAHiddenHangUpEndsALeaseWithinItsBound(t *testing.T) {
 	r := hangUpBehind(t, 2*mostAhead/1000, func(c *conn) bool {
-		return c.Account.Lookahead > mostAhead-4*stepAhead && c.Unseen() > 2*lease.Beat
+		stopped := c.Account.Lookahead > mostAhead-4*stepAhead && readerSleeps(c) && !c.mustLook(true)
+		return stopped && socket.Inspect(c.rawSock).Input().Window == 0 && c.Unseen() > 2*lease.Beat
 	})
 	l, closed := r.waitingLease(), arrival.Now()
 	time.Sleep(lease.Bound)
@@ -88,7 +101,11 @@ func TestAHangUpBehindFlowingInputEndsALeaseOnceThatIsRead(t *testing.T) {
 	l := r.waitingLease()
 	eventually(t, "the input has ended", func() bool {
 		over := true
-		r.eachConn(func(c *conn) { over = c.InputIsOver() })
+		r.eachConn(func(c *conn) {
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			over = c.InputIsOver() && readerSleeps(c)
+		})
 		return over
 	})
 	ended := arrival.Now()

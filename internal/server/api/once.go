@@ -61,6 +61,22 @@ func slotOfUnknownScript(s *spec, args [][]byte) (slot int, err error) {
 	return syntax.SlotOfWrite(w)
 }
 
+// slotIfValid returns the slot of a write that was refused before it was parsed, or [front.NoSlot].
+func slotIfValid(s *spec, args [][]byte) int {
+	if s == nil || s.txn == nil {
+		return front.NoSlot
+	}
+	w, err := s.txn(nil, args)
+	if err != nil {
+		return front.NoSlot
+	}
+	slot, err := syntax.SlotOfWrite(w)
+	if err != nil {
+		return front.NoSlot
+	}
+	return slot
+}
+
 // refuseEveryCopy is for the write that is being executed, which has ONCE.
 func (c *conn) refuseEveryCopy(slot int, why failure) error {
 	c.once.slot = slot

@@ -102,9 +102,13 @@ func (c *conn) withSource(s *spec, args [][]byte) ([][]byte, error) {
 		if !ok {
 			return nil, errNoScript
 		}
+		if err := c.checkScriptLevel(source); err != nil {
+			return nil, err
+		}
 		return append([][]byte{args[0], source}, args[2:]...), c.Claim(len(source), front.ForCommands)
 	case s.script == bySource && len(args[1]) <= syntax.MaxScript:
 		scripts.add(&scripts.seen, args[1])
+		return args, c.checkScriptLevel(args[1])
 	}
 	return args, nil
 }

@@ -25,7 +25,8 @@ var tagTable = []*spec{
 // The commands that are allowed, besides those and the rows of package syntax.
 var (
 	withFixedKeys = strings.Fields("watch fate cancel locate")
-	withoutKeys   = strings.Fields("req once multi exec discard unwatch script auth hello ping echo quit reset select readonly readwrite info time client slowlog config cluster command")
+	withoutKeys   = strings.Fields("req once multi exec discard unwatch script auth hello ping echo quit reset select readonly readwrite info time client slowlog config cluster command " +
+		"subscribe psubscribe ssubscribe unsubscribe punsubscribe sunsubscribe pubsub")
 )
 
 // A taggedSpec is what becomes of a command on keys: the row that finds its keys, and what then runs.

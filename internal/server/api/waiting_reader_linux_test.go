@@ -26,8 +26,20 @@ var waitingReaders = []waitingReader{
 	{next: "SCAN 0", tls: true, proxy: true},
 }
 
+// letRun waits until this process has run for d, and reports whether it has stalled meanwhile.
+// A reader can find no hang-up during a stall, so that counts as a beat at most.
+func letRun(d time.Duration) (stalled bool) {
+	for last := time.Now(); d > 0; {
+		time.Sleep(min(d, lease.Beat/5))
+		now := time.Now()
+		stalled = stalled || now.Sub(last) > 2*lease.Beat
+		d, last = d-min(now.Sub(last), lease.Beat), now
+	}
+	return stalled
+}
+
 // keepsLease has the client do something early in a long wait, and reports whether the write's lease outlasts that wait.
-func (w waitingReader) keepsLease(t *testing.T, act func(*client)) bool {
+func (w waitingReader) keepsLease(t *testing.T, act func(*client)) (kept, stalled bool) {
 	r := start(t, func(s *Server) {
 		if s.cfg.Proxy = w.proxy; w.tls {
 			withTLS(t)(s)
@@ -42,23 +54,33 @@ func (w waitingReader) keepsLease(t *testing.T, act func(*client)) bool {
 	defer c.Close()
 	c.send("INCR a", w.next)
 	r.waitSubmitted(1)
-	time.Sleep(lease.Bound / 2)
+	stalled = letRun(lease.Bound / 2)
 	act(c)
-	time.Sleep(2 * lease.Bound)
+	stalled = letRun(2*lease.Bound) || stalled
 	now := arrival.Now()
-	return r.waitingLease().Deadline(now, lease.Contact{Confirmed: now, Lapsed: lease.Past}) > now
+	return r.waitingLease().Deadline(now, lease.Contact{Confirmed: now, Lapsed: lease.Past}) > now, stalled
+}
+
+// wantLeaseKept allows five tries, since a stall of the reader rightly ends a lease. One in which the whole process has stalled does not count.
+func (w waitingReader) wantLeaseKept(t *testing.T, act func(*client)) {
+	failed := 0
+	eventually(t, "a lease is kept", func() bool {
+		kept, stalled := w.keepsLease(t, act)
+		if !kept && !stalled {
+			failed++
+		}
+		if failed == 5 {
+			t.Fatal("the lease of a connected client has ended")
+		}
+		return kept
+	})
 }
 
 func TestAReaderThatWaitsStillSeesItsClient(t *testing.T) {
 	for _, w := range waitingReaders {
 		t.Run(fmt.Sprintf("%+v", w), func(t *testing.T) {
 			t.Parallel()
-			for range 5 { // a stall of this process rightly ends a lease
-				if w.keepsLease(t, func(c *client) { c.send(times(300, "INCR a")...) }) {
-					return
-				}
-			}
-			t.Error("the lease of a connected client has ended")
+			w.wantLeaseKept(t, func(c *client) { c.send(times(300, "INCR a")...) })
 		})
 	}
 }
@@ -68,10 +90,10 @@ func TestAReaderThatWaitsSeesItsClientLeave(t *testing.T) {
 	for _, w := range waitingReaders {
 		t.Run(fmt.Sprintf("%+v", w), func(t *testing.T) {
 			t.Parallel()
-			if w.keepsLease(t, func(c *client) {
+			if kept, _ := w.keepsLease(t, func(c *client) {
 				c.send(times(300, "INCR a")...)
 				must(t, c.Conn.(interface{ CloseWrite() error }).CloseWrite())
-			}) {
+			}); kept {
 				t.Error("the lease of a client that has left is still renewed")
 			}
 		})
@@ -81,21 +103,16 @@ func TestAReaderThatWaitsSeesItsClientLeave(t *testing.T) {
 func TestAWriteWaitsInAQueueThoughItsClientHasFilledTheWindow(t *testing.T) {
 	t.Parallel()
 	load := times(2000, "SET a "+strings.Repeat("v", 1000))
-	for range 5 { // a stall of this process rightly ends a lease
-		if (waitingReader{next: "SCAN 0"}).keepsLease(t, func(c *client) { c.flood(load...) }) {
-			return
-		}
-	}
-	t.Error("the lease of a connected client has ended")
+	waitingReader{next: "SCAN 0"}.wantLeaseKept(t, func(c *client) { c.flood(load...) })
 }
 
 // All of the load fits in the client's machine, and the half-close waits there behind it.
 func TestAReaderThatWaitsFindsAHangUpBehindAFullWindow(t *testing.T) {
 	t.Parallel()
-	if (waitingReader{next: "SCAN 0"}).keepsLease(t, func(c *client) {
+	if kept, _ := (waitingReader{next: "SCAN 0"}).keepsLease(t, func(c *client) {
 		c.send(times(2000, "SET a "+strings.Repeat("v", 1000))...)
 		must(t, c.Conn.(*net.TCPConn).CloseWrite())
-	}) {
+	}); kept {
 		t.Error("the lease of a client that has left is still renewed")
 	}
 }
@@ -117,7 +134,7 @@ func TestUnreadRepliesHideNoHalfCloseFromAReaderThatLooksAhead(t *testing.T) {
 		if halfCloses {
 			must(t, c.Conn.(*net.TCPConn).CloseWrite())
 		}
-		time.Sleep(2 * lease.Bound)
+		letRun(2 * lease.Bound)
 		now := arrival.Now()
 		return l.Deadline(now, lease.Contact{Confirmed: now, Lapsed: lease.Past}) > now
 	}
@@ -167,4 +184,54 @@ func TestAStreamThatIsReadAheadGetsNewDates(t *testing.T) {
 	if sent := time.Duration(backend.sent.Load()); sent < fourth {
 		t.Errorf("the latest write is dated %v, before the fourth batch at %v", sent, fourth)
 	}
+}
+
+// A slowStarter is a Backend that calls busy with its first batch. With the second, it tells whether the client has been seen since.
+type slowStarter struct {
+	*adversary
+	busy    func()
+	seen    chan bool
+	batches int
+	since   time.Duration
+}
+
+func (s *slowStarter) Submit(reqs []*request.Request) {
+	s.batches++
+	switch s.batches {
+	case 1:
+		s.busy()
+		s.since = arrival.Now()
+	case 2:
+		l, now := reqs[0].Lease, arrival.Now()
+		s.seen <- l.Held() && l.Client.Seen(now, now) >= s.since
+	}
+	s.adversary.Submit(reqs)
+}
+
+// One read brings two batches. During the first, input comes that could be the end of TLS.
+func TestABusyReaderLooksForItsClientAfterEachBatch(t *testing.T) {
+	t.Parallel()
+	var twoBatches []byte
+	for key := range 300 {
+		twoBatches = fmt.Appendf(twoBatches, "INCR %d\r\n", key)
+	}
+	eventually(t, "the client is seen between two batches", func() bool { // a stall can use up the time of one look
+		r := startDetached(t, withTLS(t), func(s *Server) { s.cfg.Proxy = true })
+		c := r.dial()
+		c.Conn = tls.Client(c.Conn, &tls.Config{InsecureSkipVerify: true, DynamicRecordSizingDisabled: true})
+		defer c.Close()
+		backend := &slowStarter{adversary: r.adversary, seen: make(chan bool, 1), busy: func() {
+			c.Write(encode("PING"))
+			time.Sleep(2 * lease.Beat)
+		}}
+		r.Attach(1, backend)
+		_, err := c.Write(twoBatches)
+		must(t, err)
+		select {
+		case seen := <-backend.seen:
+			return seen
+		case <-time.After(testTimeout / 10):
+			return false
+		}
+	})
 }

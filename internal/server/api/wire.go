@@ -43,9 +43,11 @@ type wire struct {
 	reading    *reactor.Task // the reader
 	writing    *reactor.Task
 	gathering  *reactor.Task // wakes the writer at the next intake
+	gapEnds    time.Duration // guarded by gappedWriters; zero unless it is among them
 	gathers    atomic.Bool   // see [front.Pipeline.GathersReplies]
 	polled     *socket.Conn  // rawSock, if the loops watch it. If not, both tasks may block as they like
 	wakeReader signal        // while it waits within a command
+	awaits     atomic.Int32  // of the reader. Without one, wakeReader need not be touched
 	inputOver  chan struct{} // closed once the client is known to send no more
 	unblock    chan struct{} // closed with that, or closed and replaced if the end could not be seen
 
@@ -198,11 +200,20 @@ func (w *wire) Wake() {
 	} else {
 		w.writing.Wake()
 	}
-	w.wakeReader.raise()
+	w.raiseReader()
 }
 
-// Queued implements [front.Driver].
-func (w *wire) Queued() int { return socket.Unsent(w.rawSock) }
+func (w *wire) raiseReader() {
+	if w.awaits.Load() > 0 {
+		w.wakeReader.raise()
+	}
+}
+
+// Link implements [front.Driver].
+func (w *wire) Link() front.LinkState {
+	in := socket.Inspect(w.rawSock).Input()
+	return front.LinkState{Unsent: in.Unsent, Delay: max(in.Trip-in.LeastTrip, 0), Passed: in.Passed, Reordered: in.Reordered}
+}
 
 // Work implements [front.Driver].
 func (w *wire) Work(size int) bool { return w.mu.work(size) }

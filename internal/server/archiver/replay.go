@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyhoe/verdict/internal/core/archive"
+	"github.com/tallyhoe/verdict/internal/core/kv"
 	"github.com/tallyhoe/verdict/internal/core/machine"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/server/backup"
@@ -181,6 +182,16 @@ func eachSegment(ctx context.Context, store Store, first, last uint64, use func(
 			return err
 		}
 		previous = got.segment
+	}
+	return nil
+}
+
+// EachGroup stops at the first error.
+func (r *Replayed) EachGroup(use func(*kv.State) error) error {
+	for _, m := range r.groups {
+		if err := use(m.KV); err != nil {
+			return err
+		}
 	}
 	return nil
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"sync"
 	"time"
@@ -16,16 +15,16 @@ import (
 	"github.com/tallyhoe/verdict/internal/core/placement"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/server"
-	"github.com/tallyhoe/verdict/internal/server/backup"
 	"github.com/tallyhoe/verdict/internal/sys/sleep"
 )
 
 const (
-	segmentBytes = 64 << 20  // of entries, at which a segment is stored without waiting for a cut
+	segmentBytes = 12 << 20  // of entries, at which a segment is stored; so a cut waits for little, and the work comes in no bursts
 	mostBytes    = 256 << 20 // at which reading stops, because the store is slow or down
 
 	readsPerCut = 10 // so that the log of a hot group needs to keep only a fraction of an interval
 	pauseShare  = 10 // leaders are paused for at most one part in so many of the time
+	savedCuts   = 3  // so many intervals' shares can be saved up, for attempts that fail
 
 	// answerTimeout allows for the three rounds of an attempt at a cut, if each waits for a silent node.
 	answerTimeout = 5 * time.Second
@@ -44,11 +43,13 @@ type session struct {
 	stored   *segment // without its runs
 	level    cluster.Level
 	settings cluster.Settings
+	offered  chan struct{} // is closed and replaced at each cut that is found
+	giveUp   func()        // ends the base that is being taken, if any
 }
 
 func newSession(cfg Config, nodes *nodes, last *segment) *session {
 	return &session{
-		Config: cfg, nodes: nodes, cluster: last.Cluster, due: make(chan struct{}, 1),
+		Config: cfg, nodes: nodes, cluster: last.Cluster, due: make(chan struct{}, 1), offered: make(chan struct{}), giveUp: func() {},
 		recorder: archive.NewRecorder(last.Groups, last.Head), stored: last, level: last.Level, settings: last.Settings,
 	}
 }
@@ -86,6 +87,7 @@ func (s *session) ask(ctx context.Context, addr, verb string, arg, reply any) er
 // findCuts also starts a reader for each node that it hears of.
 func (s *session) findCuts(ctx context.Context, start func(task func(context.Context))) {
 	failures, reading := trouble{Logger: s.Logger, what: "finding a cut"}, map[cluster.NodeID]bool{}
+	var paid time.Time // until when the pauses so far have used up their share
 	for timeout := answerTimeout; ctx.Err() == nil; {
 		began := time.Now()
 		attempt, cancel := context.WithTimeout(ctx, timeout)
@@ -102,11 +104,23 @@ func (s *session) findCuts(ctx context.Context, start func(task func(context.Con
 				start(func(ctx context.Context) { s.read(ctx, id) })
 			}
 		}
-		wait := s.Every - time.Since(began)
-		if found.Tails == nil {
-			wait = s.Every / 4
+		paid = began.Add(max(paid.Sub(began), -savedCuts*s.Every) + pauseShare*found.Paused)
+		if found.Paused == 0 {
+			sleep.For(ctx, s.Every/4)
+		} else {
+			s.awaitNextAttempt(ctx, began)
 		}
-		sleep.For(ctx, max(wait, (pauseShare-1)*found.Paused))
+		sleep.For(ctx, time.Until(paid))
+	}
+}
+
+// awaitNextAttempt waits out the interval of an attempt, or ends early if that has given no cut, as when a leader has changed.
+func (s *session) awaitNextAttempt(ctx context.Context, began time.Time) {
+	for failed := false; !failed && time.Since(began) < s.Every; {
+		if !sleep.For(ctx, min(s.Every/readsPerCut, s.Every-time.Since(began))) {
+			return
+		}
+		s.with(func(r *archive.Recorder) { failed = !r.Undecided() && r.Mark().Cut.Asked < began.UnixMilli() })
 	}
 }
 
@@ -133,7 +147,14 @@ func (s *session) tryCut(ctx context.Context) (found server.ArchiveFindings, _ e
 			s.settings = found.Settings
 		}
 		gaps = r.Route(mark, found.Holdings)
+		if len(gaps) > 0 {
+			s.giveUp()
+		}
 		r.Offer(mark, found.Tails, asked, answered)
+		if r.Undecided() {
+			close(s.offered)
+			s.offered = make(chan struct{})
+		}
 	})
 	if len(gaps) > 0 {
 		s.Logger.Warn("no replica has the next entries, so there is no cut until a new base is taken", "in", placement.GroupNames(gaps))
@@ -147,9 +168,12 @@ func (s *session) tryCut(ctx context.Context) (found server.ArchiveFindings, _ e
 // read gets the entries of the groups whose source is node: at its own address, or else through another node.
 func (s *session) read(ctx context.Context, node cluster.NodeID) {
 	failures := trouble{Logger: s.Logger.With("node", node), what: "reading entries"}
-	for direct := true; ctx.Err() == nil; {
+	usual := s.Every / readsPerCut
+	for direct, wait := true, usual; ctx.Err() == nil; {
 		req, got := server.ArchiveRead{Cluster: s.cluster, Node: node}, server.ArchiveRuns{}
+		var offered <-chan struct{}
 		s.with(func(r *archive.Recorder) {
+			offered = s.offered
 			if r.Bytes() < mostBytes {
 				req.After = r.Wanted(node)
 			}
@@ -169,8 +193,16 @@ func (s *session) read(ctx context.Context, node cluster.NodeID) {
 		} else {
 			direct = true
 		}
-		if !got.More {
-			sleep.For(ctx, s.Every/readsPerCut)
+		if got.More {
+			continue
+		}
+		select {
+		case <-ctx.Done():
+		case <-offered: // the entries that confirm the cut are about to commit
+			wait = usual / 4
+			sleep.For(ctx, wait)
+		case <-time.After(wait):
+			wait = min(2*wait, usual)
 		}
 	}
 }
@@ -281,56 +313,6 @@ func (s *session) create(ctx context.Context, name string, file []byte) error {
 // transferTimeout ends a request that hangs. It allows for a store that takes one megabyte a second.
 func transferTimeout(file []byte) time.Duration {
 	return answerTimeout + time.Duration(len(file))*time.Microsecond
-}
-
-// takeBases takes one after a gap, after the level has risen, and when the last is too old.
-func (s *session) takeBases(ctx context.Context) {
-	failures := trouble{Logger: s.Logger, what: "taking a base"}
-	for sleep.For(ctx, s.Every/readsPerCut) {
-		var mark archive.Mark
-		var base archive.Base
-		s.with(func(r *archive.Recorder) {
-			mark = r.Mark()
-			if r.Unbroken(mark) && (mark.Base.Level < s.level || since(mark.Base.Began) > s.BaseEvery) {
-				base = archive.Base{Name: newBaseName(mark.Number), Level: s.level, Began: time.Now().UnixMilli()}
-			}
-		})
-		if base.Name == "" {
-			continue
-		}
-		err := s.takeBase(ctx, mark, base)
-		failures.note(ctx, err)
-		if err != nil { // copying must not take all of the nodes' spare time
-			sleep.For(ctx, max(s.Every, min(since(base.Began), time.Minute)))
-		}
-	}
-}
-
-func (s *session) takeBase(ctx context.Context, mark archive.Mark, base archive.Base) error {
-	out, in := io.Pipe()
-	copied := make(chan backup.Header)
-	go func() {
-		h, err := backup.TakeBase(ctx, s.nodes.ask, in)
-		if err == nil && h.Cluster != s.cluster {
-			err = errors.New("the nodes belong to another cluster by now")
-		}
-		in.CloseWithError(err)
-		copied <- h
-	}()
-	err := s.Store.Create(ctx, base.Name, out, -1)
-	out.Close()
-	base.Tie = (<-copied).Tie
-	if err != nil {
-		return err
-	}
-	useful := false
-	s.with(func(r *archive.Recorder) { useful = r.SetBase(mark, base) })
-	if !useful {
-		return errors.Join(errors.New("entries were lost meanwhile"), s.Store.Remove(ctx, base.Name))
-	}
-	s.Logger.Info("took a base", "name", base.Name, "took", since(base.Began).Round(time.Millisecond))
-	_ = s.ask(ctx, "", "backed-up", server.BackedUp{Cluster: s.cluster, Took: since(base.Began)}, new(struct{})) // only a metric needs it
-	return nil
 }
 
 func since(millis int64) time.Duration { return time.Since(time.UnixMilli(millis)) }

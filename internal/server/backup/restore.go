@@ -28,6 +28,9 @@ func restore(ctx context.Context, ask Ask, h Header, req server.InitRequest, rea
 	if h.Settings.Version != 0 {
 		req.BackedUp = h.Settings.Choices()
 	}
+	if h.Settings.IDLead == 0 { // nodes of the release before do not know that setting
+		delete(req.BackedUp, "id-lead")
+	}
 	c := new(server.FoundingPlan)
 	if err := ask(ctx, "", "restore-plan", req, c); err != nil {
 		return nil, err
@@ -36,7 +39,7 @@ func restore(ctx context.Context, ask Ask, h Header, req server.InitRequest, rea
 	if err := uploadAll(ctx, ask, c, read, progress); err != nil {
 		return nil, fmt.Errorf("nothing was restored: %w", err)
 	}
-	err := ask(ctx, "", "restore-found", c, new(cluster.Map))
+	err := ask(ctx, "", "restore-found", c, c)
 	if err != nil && ctx.Err() != nil {
 		err = fmt.Errorf("the nodes may finish the restore by themselves; once every group serves, run 'verdict repair-carts': %w", err)
 	}

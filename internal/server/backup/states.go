@@ -45,6 +45,20 @@ func Load(in io.Reader) (h Header, groups []*machine.Machine, err error) {
 	return s.Header, groups, nil
 }
 
+// EachGroup is Load for one group at a time. The backup is whole only if it returns no error.
+func EachGroup(in io.Reader, use func(*kv.State) error) (Header, error) {
+	s, err := newScanner(in)
+	for err == nil && s.next < s.Groups {
+		var state *kv.State
+		state, err = s.load()
+		if err == nil {
+			err = use(state)
+			state.Close()
+		}
+	}
+	return s.Header, err
+}
+
 // Write makes a backup of groups, which h describes.
 func Write(out io.Writer, h Header, groups []*machine.Machine) error {
 	if err := writeHeader(out, h); err != nil {

@@ -1,6 +1,6 @@
 package redisimport
 
-// This file copies and compares hashes, sets, sorted sets and streams. See journal/293-importing-collections.md.
+// This file copies and compares hashes, lists, sets, sorted sets and streams. See journal/293-importing-collections.md.
 
 import (
 	"cmp"
@@ -69,6 +69,24 @@ func (c collection) inVerdict(ctx context.Context, to *client.Client) store {
 		reply, err := to.Read(ctx, name, c.name, args...)
 		return asInRESP2(reply), err
 	}
+}
+
+// Steps passes visit the commands, without their key, that would make one of Verdict's collections again. read answers for that key.
+func Steps(read func(name string, args ...string) (client.Value, error), kind string, visit func(name string, args []string)) error {
+	if walkers[kind] == nil {
+		return fmt.Errorf("a %s cannot be copied", kind)
+	}
+	from := func(name string, args ...string) (any, error) {
+		reply, err := read(name, args...)
+		return asInRESP2(reply), err
+	}
+	return walkThrough(from, kind, func(s step) error {
+		if s.idle != "" {
+			s.args = append(s.args, "IDLE", s.idle)
+		}
+		visit(s.name, s.args)
+		return nil
+	})
 }
 
 func asInRESP2(v client.Value) any {
@@ -163,7 +181,7 @@ func digestOf(s store, kind string) (string, error) {
 	var sum [4]uint64
 	var encoded []byte
 	err := walkThrough(s, kind, func(s step) error {
-		encoded = append(encoded[:0], s.name...)
+		encoded = append(binary.AppendUvarint(encoded[:0], uint64(s.place)), s.name...)
 		for _, arg := range s.args {
 			encoded = append(binary.BigEndian.AppendUint32(encoded, uint32(len(arg))), arg...)
 		}

@@ -22,6 +22,7 @@ type step struct {
 	args []string
 	idle string // of a pending entry, which the stores need not agree on
 
+	place int  // of a list's element, from 1
 	joins bool // its arguments can go on those of the step before
 }
 
@@ -45,6 +46,7 @@ var walkers = map[string]func(*walk){
 	"hash":   func(w *walk) { w.scan("HSCAN", "HSET", 2, func([]string) {}) },
 	"set":    func(w *walk) { w.scan("SSCAN", "SADD", 1, func([]string) {}) },
 	"zset":   func(w *walk) { w.scan("ZSCAN", "ZADD", 2, scoreFirst) },
+	"list":   (*walk).list,
 	"stream": (*walk).stream,
 }
 
@@ -71,11 +73,14 @@ func (w *walk) read(name string, args ...string) (elements []any) {
 }
 
 // page is read for a command whose last argument is a count.
-func (w *walk) page(name string, args ...string) []any {
-	elements := w.read(name, append(args, strconv.Itoa(w.count))...)
+func (w *walk) page(name string, args ...string) []any { return w.pageFrom(0, name, args...) }
+
+// pageFrom is page for one whose last argument is the count plus base.
+func (w *walk) pageFrom(base int, name string, args ...string) []any {
+	elements := w.read(name, append(args, strconv.Itoa(base+w.count))...)
 	if w.err != nil && w.count > 1 && strings.HasPrefix(w.err.Error(), "ERR reply too large") {
 		w.err, w.count = nil, 1
-		return w.page(name, args...)
+		return w.pageFrom(base, name, args...)
 	}
 	w.count = max(min(w.count*batchBytes/(2*sizeOf(elements)), 4*w.count, largestPage), 1)
 	return elements
@@ -115,6 +120,19 @@ func (w *walk) scan(read, write string, words int, arrange func([]string)) {
 		cursor = text(at(reply, 0))
 		if cursor == "0" {
 			return
+		}
+	}
+}
+
+func (w *walk) list() {
+	for index := 0; w.err == nil; {
+		elements := texts(w.pageFrom(index-1, "LRANGE", strconv.Itoa(index)))
+		if len(elements) == 0 {
+			return
+		}
+		for _, e := range elements {
+			index++
+			w.emit(step{name: "RPUSH", args: []string{e}, joins: true, place: index})
 		}
 	}
 }

@@ -35,15 +35,7 @@ const (
 	maxWords = 4000 // of one step, which a script must unpack
 )
 
-// tagsBySlot has a tag for each slot.
-var tagsBySlot = sync.OnceValue(func() map[int]string {
-	tags := map[int]string{}
-	for n := 0; len(tags) < redisSlots; n++ {
-		tag := strconv.Itoa(n)
-		tags[cluster.Slot([]byte(tag))] = tag
-	}
-	return tags
-})
+var tagsBySlot = sync.OnceValue(cluster.TagsBySlot)
 
 func newDraft(m *Import, key string) *draft {
 	sum := sha256.Sum256([]byte(key))

@@ -114,7 +114,7 @@ func (s *Sampler) Summary(now time.Duration) Summary {
 	for _, x := range recent {
 		rate := Count{x.Reads / seconds, x.Writes / seconds}
 		all.Total.add(rate)
-		all.Tags = append(all.Tags, Tag{printable(x.tag[:x.tagLen]), x.Group, rate})
+		all.Tags = append(all.Tags, Tag{Printable(x.tag[:x.tagLen]), x.Group, rate})
 		all.Groups = append(all.Groups, Group{x.Group, rate})
 		all.Clients = append(all.Clients, Client{strings.TrimSpace(x.Host + " " + x.Name), rate})
 	}

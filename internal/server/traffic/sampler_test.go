@@ -2,6 +2,7 @@ package traffic
 
 import (
 	"math"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -63,5 +64,14 @@ func BenchmarkSummary(b *testing.B) {
 	offer(&s, 0, 3*time.Second, 1_000_000, "hot")
 	for b.Loop() {
 		s.Summary(3 * time.Second)
+	}
+}
+
+func TestOnlyHotTagsOfOneGroupAreACrowd(t *testing.T) {
+	s := Summary{Total: Count{Writes: 100}, Tags: []Tag{
+		{"a", 1, Count{Writes: 40}}, {"b", 2, Count{Writes: 20}}, {"c", 1, Count{Reads: 6}}, {"d", 2, Count{Writes: 4}},
+	}}
+	if got := s.Crowds(); len(got) != 1 || got[0].Group != 1 || !slices.Equal(got[0].Tags, []string{"a", "c"}) {
+		t.Errorf("the crowds are %v", got)
 	}
 }

@@ -1,6 +1,7 @@
 package traffic
 
 import (
+	"slices"
 	"sort"
 	"strconv"
 
@@ -78,8 +79,32 @@ func busiest[Row comparable](rows []Row, most int, count func(*Row) *Count) []Ro
 	return sums[:min(len(sums), most)]
 }
 
-// printable escapes text as Go's literals do, so that any bytes survive JSON, and none acts on a terminal.
-func printable(text []byte) string {
+// Printable escapes text as Go's literals do, so that any bytes survive JSON, and none acts on a terminal.
+func Printable(text []byte) string {
 	quoted := strconv.Quote(string(text))
 	return quoted[1 : len(quoted)-1]
+}
+
+// hotShare is the part of all traffic from which a tag is hot. One of 64 equal sections has a third of that.
+const hotShare = 0.05
+
+// A Crowd is hot tags that share a group, and so one leader and its links.
+type Crowd struct {
+	Group cluster.GroupID `json:"group"`
+	Tags  []string        `json:"tags"`
+}
+
+// Crowds returns them, the one with the busiest tag first.
+func (s Summary) Crowds() (crowds []Crowd) {
+	for _, t := range s.Tags {
+		if t.Sum() < hotShare*s.Total.Sum() {
+			break
+		}
+		if i := slices.IndexFunc(crowds, func(c Crowd) bool { return c.Group == t.Group }); i >= 0 {
+			crowds[i].Tags = append(crowds[i].Tags, t.Name)
+		} else {
+			crowds = append(crowds, Crowd{t.Group, []string{t.Name}})
+		}
+	}
+	return slices.DeleteFunc(crowds, func(c Crowd) bool { return len(c.Tags) < 2 })
 }

@@ -164,7 +164,7 @@ func (d *draft) next() (*page, error) {
 }
 
 // save writes the draft and puts it in the snapshot folder. A fault of the disk fails the whole
-// store. A draft that finds no room does not: it is removed, so nothing is in doubt.
+// store. A draft that finds no room does not: it is given up.
 func (d *draft) save() error {
 	s := d.store
 	if err := s.log.Err(); err != nil {
@@ -197,20 +197,23 @@ func (d *draft) saveWhole() error {
 	chain, err := d.writeFile(name, create)
 	err = abortIfNoRoom(err)
 	if err == nil {
-		err = d.install(chain, func() error {
-			return snapshotSet.unlink(snapshotSet.path(d.owner()), func(string) error {
-				rename := func() error { return snapshotSet.rename(name, d.owner()) }
-				if d.succeeds() {
-					return d.store.whenRoom(rename)
-				}
-				return abortIfNoRoom(rename())
-			})
-		})
+		err = d.install(chain, func() error { return d.takeName(name) })
 	}
 	if err != nil {
 		_ = snapshotSet.fs.Remove(name) // or else the next start does
 	}
 	return err
+}
+
+// takeName durably makes the named file the replica's snapshot. If the folder's sync finds no
+// room, a start finds this snapshot or the one before. The log fits both, since it has released nothing.
+func (d *draft) takeName(name string) error {
+	s, set := d.store, d.store.snapshotSet
+	rename := func() error { return set.rename(name, d.owner()) }
+	if d.succeeds() {
+		return set.unlink(s.fs, set.path(d.owner()), func(string) error { return s.whenRoom(rename) })
+	}
+	return abortIfNoRoom(set.unlink(s.impatient, set.path(d.owner()), func(string) error { return rename() }))
 }
 
 // abortIfNoRoom is for the error of a step that leaves nothing in doubt if it fails.

@@ -37,7 +37,7 @@ func (f *folder) ReadFile(name string) ([]byte, error) {
 func Peek(dir, name string) ([]byte, error) { return (&folder{vfs.OS{}, dir}).ReadFile(name) }
 
 // WriteFile replaces a small file, atomically and durably. It waits for the disk.
-// If it finds no room, the old file stands, and the store has not failed.
+// If it finds no room, the store has not failed, and a start finds the old file or the new one.
 func (s *Store) WriteFile(name string, data []byte) error {
 	s.filesMu.Lock()
 	defer s.filesMu.Unlock()
@@ -47,12 +47,12 @@ func (s *Store) WriteFile(name string, data []byte) error {
 	path := filepath.Join(s.dir, name)
 	s.mark.Replacing(name, data)
 	err := s.swapIn(path, append(checksumLine(data), data...))
+	if err == nil {
+		err = s.impatient.SyncDir(s.dir)
+	}
 	if vfs.NoRoom(err) {
 		return err
-	} else if err == nil {
-		err = s.fs.SyncDir(s.dir)
-	}
-	if err != nil {
+	} else if err != nil {
 		s.log.Fail(err)
 		return err
 	}

@@ -50,6 +50,6 @@ func (r *recovery) cover(l *loaded) error {
 		return err
 	}
 	l.state.MarkSaved(meta.Index)
-	l.played = r.newPlayback(l)
+	l.played = newPlayback(l, r.opts.Apply)
 	return r.fs.SyncDir(r.snapshotSet.dir)
 }

@@ -56,7 +56,7 @@ type logTokens struct {
 	whole []cluster.GroupID // whose replicas counted at the start
 
 	opened        atomic.Bool
-	bootstrapping atomic.Int32 // calls of Bootstrap
+	bootstrapping atomic.Int32 // calls of Bootstrap and MarkCurrent
 
 	mu      sync.Mutex
 	known   bool                       // the log durably has token
@@ -71,8 +71,10 @@ type logTokens struct {
 // MarkCurrent gives up the other logs of all replicas that were whole at the start, which otherwise
 // waits for each one's first record. A node calls it once nothing can refuse its start.
 func (s *Store) MarkCurrent() error {
+	s.logTokens.bootstrapping.Add(1)
+	defer s.logTokens.bootstrapping.Add(-1)
 	err := s.logTokens.makeOwn(s.logTokens.whole)
-	if errors.Is(err, errNoRoomForName) || errors.Is(err, errNoRoomForToken) { // not a failed sync, which must not be tried again
+	if errors.Is(err, errNoRoomForName) || errors.Is(err, errNoRoomForToken) { // but a failed sync ends the start
 		s.opts.Logger.Warn("the disk has no room even for an empty file", "err", err)
 		return nil
 	}
@@ -80,7 +82,7 @@ func (s *Store) MarkCurrent() error {
 }
 
 // makeOwnOrWait is makeOwn for the log's writer. While a name finds no room, the log stores
-// nothing, as on a disk that has stalled. A failed sync is never tried again.
+// nothing, as on a disk that has stalled.
 func (s *Store) makeOwnOrWait(groups []cluster.GroupID) error {
 	for {
 		err := s.logTokens.makeOwn(groups)

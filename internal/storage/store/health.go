@@ -3,10 +3,12 @@ package store
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/storage/syncmark"
+	"github.com/tallyhoe/verdict/internal/storage/vfs"
 )
 
 // The kinds of [Store.Trouble].
@@ -37,6 +39,11 @@ func (s *Store) Trouble(stall time.Duration) error {
 		return fmt.Errorf("%w: %s has %d MiB left; make room for at least %d", ErrFull, now.fullest, now.free>>20, minFree>>20)
 	}
 	return nil
+}
+
+// InMemory reports whether a power cut would empty any of the store's folders.
+func (s *Store) InMemory() bool {
+	return slices.ContainsFunc([]string{s.dir, s.logDir(), s.snapshotDir()}, vfs.InMemory)
 }
 
 // Stats describes a Store. Counts are since it was opened.

@@ -83,7 +83,7 @@ func (s *Store) loadState(l *loaded) error {
 		}
 		l.size, l.chain = cmp.Or(r.Chain.Size, file.offset), r.Chain
 		l.state.MarkSaved(l.meta.Index)
-		l.played = s.newPlayback(l)
+		l.played = newPlayback(l, s.opts.Apply)
 		return nil
 	})
 }

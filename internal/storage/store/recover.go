@@ -185,7 +185,7 @@ func (r *recovery) readAll() (err error) {
 		players.run()
 		states <- err
 	}()
-	r.found, err = wal.Recover(r.fs, r.logDir(), func(g cluster.GroupID, id cluster.ReplicaID) uint64 {
+	r.found, err = wal.Recover(r.impatient, r.logDir(), func(g cluster.GroupID, id cluster.ReplicaID) uint64 {
 		return covered[owner{g, id}]
 	}, players.add)
 	players.close()

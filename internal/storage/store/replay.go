@@ -36,9 +36,9 @@ type playback struct {
 	unapplied   []*raftpb.Entry
 }
 
-func (s *Store) newPlayback(l *loaded) playback {
+func newPlayback(l *loaded, apply bool) playback {
 	p := playback{term: l.meta.Term, index: l.meta.Index}
-	if s.opts.Apply {
+	if apply {
 		p.replay = machine.NewReplay(l.meta, l.state, replayTail)
 	}
 	return p

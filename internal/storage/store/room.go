@@ -130,7 +130,7 @@ func (s *Store) keepReserve() {
 	}
 }
 
-// mayWait lets the log's writer wait for room. It is false in Open and Bootstrap,
+// mayWait lets the log's writer wait for room. It is false in Open, MarkCurrent and Bootstrap,
 // whose callers wait for the writer, and so could not end that with Close.
 func (t *logTokens) mayWait() bool { return t.opened.Load() && t.bootstrapping.Load() == 0 }
 

@@ -111,11 +111,11 @@ func (s *snapshotSet) put(meta disk.SnapshotMeta, chain snapshot.Chain, commit f
 
 // unlink durably takes path from the file that has it, if any, by calling change.
 // The file is held open meanwhile, so that it is not freed all at once.
-func (s *snapshotSet) unlink(path string, change func(path string) error) error {
-	old, absent := s.fs.Open(path)
+func (s *snapshotSet) unlink(fs vfs.FS, path string, change func(path string) error) error {
+	old, absent := fs.Open(path)
 	err := change(path)
 	if err == nil {
-		err = s.fs.SyncDir(s.dir)
+		err = fs.SyncDir(s.dir)
 	}
 	if absent == nil && err == nil {
 		s.erode(old)
@@ -168,7 +168,7 @@ func (s *snapshotSet) discard(o owner, index uint64) error {
 	if s.mustRetire(o, index) {
 		return s.retired.adopt(s.path(o), retiredStem(o))
 	}
-	return s.unlink(s.path(o), func(path string) error { return unlessBadInode(s.fs.Remove(path)) })
+	return s.unlink(s.fs, s.path(o), func(path string) error { return unlessBadInode(s.fs.Remove(path)) })
 }
 
 // mustRetire reports whether a snapshot is of a replica that a recovery has ended, and has not been

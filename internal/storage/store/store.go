@@ -84,6 +84,7 @@ type Replica struct {
 type Store struct {
 	folder
 	opts        Options
+	impatient   vfs.FS      // is fs, but the sync of a folder does not wait for room
 	byPath      vfs.FS      // sees what is mounted now
 	held        []io.Closer // the pins of the data folder and the log's, and the lock
 	log         *wal.Log
@@ -97,6 +98,7 @@ type Store struct {
 	opened      time.Time
 	reserve     *vfs.Reserve
 	logTokens   logTokens
+	shelves     shelves
 	wake        atomic.Pointer[func()]
 
 	logEroder, snapshotEroder *eroder
@@ -136,7 +138,7 @@ func Open(dir string, o Options) (*Store, []Replica, error) {
 	s.snapshotSet.retired = &retiredFiles{fs: s.fs, dir: s.snapshotSet.dir, log: s.opts.Logger, newDraft: s.snapshotSet.newDraft}
 	s.logTokens.folder = &s.folder
 	s.snapshotSet.needs = needs{fs: s.fs, dir: s.logDir()}
-	s.pacer = s.newPacer()
+	s.pacer, s.shelves.turn = s.newPacer(), make(chan struct{}, 1)
 	s.measureSpace()
 	s.planner.init(s.budget)
 	s.planner.crowded = &s.logThrottle.on
@@ -175,7 +177,8 @@ func (s *Store) claim() error {
 	}
 	vfs.AwaitWrites(fs, s.logDir())
 	s.reserve = vfs.NewReserve(vfs.Gentle(fs), filepath.Join(s.logDir(), reserveFile))
-	s.fs, s.held = s.reserve, append(s.held, lock)
+	redo := newRedoFS(s.reserve, s.dir, s.logDir(), s.snapshotDir())
+	s.fs, s.impatient, s.held = patientFS{redo, s.whenRoom}, redo, append(s.held, lock)
 	return nil
 }
 

@@ -134,7 +134,10 @@ func TestNothingWaitsForRoomThatCannotBeStopped(t *testing.T) {
 			s, _ := open(t, mem)
 			failNames(mem, crashfs.SyncDir, syscall.ENOSPC)
 			appendTo(s, state)
-			return s.log.Err()
+			if s.Durable() > 0 {
+				t.Error("a record is durable, though the name that it needs is not")
+			}
+			return s.Close()
 		},
 		"planting": func(t *testing.T, mem *crashfs.FS, _ disk.State) error {
 			failing := failNames(mem, crashfs.Create, syscall.ENOSPC)

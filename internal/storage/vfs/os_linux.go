@@ -41,3 +41,9 @@ func (f osFile) call(op string, do func(fd int) error) error {
 		}
 	}
 }
+
+// InMemory reports whether dir is known to be on a file system that a power cut empties.
+func InMemory(dir string) bool {
+	var stat unix.Statfs_t
+	return unix.Statfs(dir, &stat) == nil && (stat.Type == unix.TMPFS_MAGIC || uint32(stat.Type) == unix.RAMFS_MAGIC)
+}

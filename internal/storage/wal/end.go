@@ -30,11 +30,11 @@ import (
 // One that is torn, missing, unreadable or of another log says nothing.
 
 const (
-	endFile  = "end"
+	EndFile  = "end" // in the log's folder; the log keeps it open
 	noteSize = 48
 
-	// A batch is small up to alwaysCopied bytes (journal 106). It is also small
-	// up to largestCopy, if a copy at copyRate bytes a second would be quicker than a second sync (journals 121 and 271).
+	// A batch is small up to alwaysCopied bytes, since a copy doubles what the disk must write (journal 106).
+	// It is also small up to largestCopy, if a copy at copyRate bytes a second would be quicker than a second sync (journals 121 and 271).
 	alwaysCopied = 4*vfs.Block - noteSize
 	largestCopy  = 1<<20 - noteSize
 	copyRate     = 48 << 20
@@ -59,7 +59,7 @@ func (p position) compare(q position) int {
 	return cmp.Or(cmp.Compare(p.segment, q.segment), cmp.Compare(p.offset, q.offset))
 }
 
-func (f folder) endPath() string { return filepath.Join(f.dir, endFile) }
+func (f folder) endPath() string { return filepath.Join(f.dir, EndFile) }
 
 // readNotes returns all that looks like a note. Only the salt tells one from a client's value in a copy.
 func (f folder) readNotes(path string) (notes []endNote, err error) {

@@ -15,6 +15,8 @@ type group struct {
 	log  Outline
 	tail Run
 
+	carried bool // the tail keeps committed entries too; see [Log.Carry]
+
 	written cluster.Incarnations // the last that this process has put in a record
 }
 

@@ -87,10 +87,11 @@ type Log struct {
 	done chan struct{}
 }
 
-// A step is a disk.Record, or else news of a snapshot of Group and State.Replica.
+// A step is a disk.Record, news of a snapshot of Group and State.Replica, or something to do.
 type step struct {
 	disk.Record
 	snapshot uint64
+	do       func(*writer)
 }
 
 // Append queues r. A record of a replica that has been superseded has no effect.

@@ -147,9 +147,10 @@ func (s *preallocator) prepare(number uint64, capacity int64) (openSegment, erro
 	err = resize(file, capacity, s.budget()/4, capacity <= maxZeroFill && !s.largeBatches.Load())
 	if err == nil {
 		err = s.fs.Rename(name, s.path(number))
-		if err == nil {
-			err = s.fs.SyncDir(s.dir)
-		}
+	}
+	if err == nil {
+		name = s.path(number)
+		err = s.fs.SyncDir(s.dir)
 	}
 	if err != nil {
 		err = errors.Join(err, file.Close())

@@ -154,6 +154,10 @@ func (w *writer) full() bool { return len(w.batch) >= fullBatch || w.room() <= 0
 func (w *writer) room() int64 { return w.current.capacity - w.current.size - int64(len(w.batch)) }
 
 func (w *writer) addStep(s *step) {
+	if s.do != nil {
+		s.do(w)
+		return
+	}
 	r := record{group: s.Group, head: w.groups.get(s.Group).head}
 	generation := max(r.head.State.Generation, s.State.Generation)
 	switch {
@@ -197,7 +201,9 @@ func (w *writer) add(r *record) {
 	w.batch = r.appendTo(w.batch)
 	g.apply(r, w.current.number)
 	g.written = list
-	g.tail.Trim(g.head.State.Commit)
+	if !g.carried {
+		g.tail.Trim(g.head.State.Commit)
+	}
 }
 
 // commit makes the batch durable, and with it so many more tickets and releases.

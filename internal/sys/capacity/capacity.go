@@ -2,6 +2,8 @@
 package capacity
 
 import (
+	"cmp"
+	"errors"
 	"math"
 	"runtime"
 
@@ -10,25 +12,58 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Shared returns the bytes that the process shares with its children: the machine's, or its cgroup's if that has less.
-func Shared() int64 {
-	least := uint64(math.MaxInt64)
-	for _, source := range []memlimit.Provider{memlimit.FromSystem, memlimit.FromCgroup} {
-		if bytes, err := source(); err == nil {
-			least = min(least, bytes)
+// A Meter reads how much memory there is. The machine's and its cgroup's may change while the process runs.
+type Meter struct {
+	most    int64
+	sources []source
+}
+
+// A source is one limit.
+type source struct {
+	read memlimit.Provider
+	last uint64 // that could be read; 0 for none
+}
+
+func newMeter(most int64) *Meter {
+	high := func() (uint64, error) {
+		self, err := procfs.Self()
+		if err != nil {
+			return 0, err
 		}
+		return throttledAt(self)
+	}
+	return &Meter{most, []source{{read: memlimit.FromSystem}, {read: memlimit.FromCgroup}, {read: high}}}
+}
+
+// Read returns the least of the limits, in bytes. One that cannot be read now counts as it last was.
+func (m *Meter) Read() int64 {
+	least := uint64(m.most)
+	for i := range m.sources {
+		s := &m.sources[i]
+		if bytes, err := s.read(); err == nil {
+			s.last = max(bytes, 1)
+		} else if errors.Is(err, memlimit.ErrNoLimit) {
+			s.last = 0
+		}
+		least = min(least, cmp.Or(s.last, least))
 	}
 	return int64(least)
 }
 
-// Own returns the bytes that the process may use: Shared, or what its limits on data and address space leave.
+// Shared returns the bytes that the process shares with its children: the machine's, or its cgroup's if that has less.
+func Shared() int64 { return newMeter(math.MaxInt64).Read() }
+
+// Own returns the bytes that the process may use now.
+func Own() int64 { return OwnMeter().Read() }
+
+// OwnMeter reads what the process may use: Shared, or what its limits on data and address space leave at this call.
 // Those count what is mapped, and the Go runtime has mapped much by now that it will never touch.
-func Own() int64 {
+func OwnMeter() *Meter {
 	var mapped procfs.ProcStatus
 	if self, err := procfs.Self(); err == nil {
 		mapped, _ = self.NewStatus()
 	}
-	return min(Shared(), left(unix.RLIMIT_DATA, mapped.VmData, threadStack), left(unix.RLIMIT_AS, mapped.VmSize, threadStack+threadArena))
+	return newMeter(min(left(unix.RLIMIT_DATA, mapped.VmData, threadStack), left(unix.RLIMIT_AS, mapped.VmSize, threadStack+threadArena)))
 }
 
 // What the C library maps for each thread, if the binary uses it.

@@ -214,7 +214,7 @@ func (p *Pool) run(l *loop, t *Task, now time.Duration) {
 func (p *Pool) callIfNeeded() {
 	quick := p.active - p.slow
 	unattended := quick == 0 && (!p.polling || p.hasReady())
-	if p.active >= p.limit || !unattended && !p.pace.needsLoop(p.backlog(), p.active, quick) {
+	if p.active >= p.limit || !unattended && !p.pace.needsLoop(p.backlog(), quick) {
 		return
 	}
 	if p.waitsUntil != 0 {

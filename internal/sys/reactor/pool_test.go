@@ -163,6 +163,20 @@ func TestARoundReadsFromClientsForOnlySoLong(t *testing.T) {
 	}
 }
 
+func TestShortenedRoundsReadFewerClientsForAWhile(t *testing.T) {
+	for began, want := range map[time.Duration]Stage{1: Work, time.Second: Intake} {
+		s := schedule{shortUntil: time.Second}
+		for _, stage := range []Stage{Intake, Intake, Work} {
+			s.add(&Task{stage: stage})
+		}
+		s.beginRound(1)
+		s.take(began, nil)
+		if got := s.take(began+shortIntake, nil).stage; got != want {
+			t.Errorf("in a round at %v, the second task is of stage %d, want %d", began, got, want)
+		}
+	}
+}
+
 // A client that is left waits for a whole round, which takes 30 ms or more on a node that is short of cores.
 func TestARoundReadsHundredsOfClientsBeforeItWorks(t *testing.T) {
 	var s schedule
@@ -202,9 +216,9 @@ func TestClientsAreReadOnceInEachPeriodOfTheWallClock(t *testing.T) {
 	}
 }
 
-func TestAPaceCallsOnlyItsFirstLoopsSooner(t *testing.T) {
-	pace := Pace{Share: share / 4, Loops: 3}
-	if !pace.needsLoop(share, 2, 2) || pace.needsLoop(2*share, 3, 1) || !pace.needsLoop(4*share, 3, 3) {
-		t.Error("a third loop is for a short backlog, and a fourth only for a long one")
+func TestAPaceCallsLoopsSooner(t *testing.T) {
+	pace := Pace{Share: share / 4}
+	if !pace.needsLoop(share, 3) || pace.needsLoop(share, 4) || (Pace{}).needsLoop(share, 1) {
+		t.Error("a loop is called for each share of the backlog, and for no less")
 	}
 }

@@ -10,6 +10,9 @@ import (
 // Only after intakeFor, when heartbeats are due, do the rest keep their places for the next round.
 const intakeFor = 20 * time.Millisecond
 
+// shortIntake takes its place for a while after [Pool.ShortenRounds].
+const shortIntake = 3 * time.Millisecond
+
 const longestWait = time.Minute
 
 // A Pace lets work gather. Both periods are counted by the wall clock, so the nodes of a cluster
@@ -19,16 +22,12 @@ type Pace struct {
 	Round  time.Duration // at most one round begins in each such period
 	Intake time.Duration // and at most one of them reads from clients
 	Share  time.Duration // the waiting work for which a further loop is called; 0 for the usual
-	Loops  int           // if not 0, the usual share holds once so many are active
 }
 
 func (p Pace) share() time.Duration { return cmp.Or(p.Share, share) }
 
-// needsLoop reports whether a backlog is too much for the active loops, of which so many are in quick tasks.
-func (p Pace) needsLoop(backlog time.Duration, active, quick int) bool {
-	if p.Loops > 0 && active >= p.Loops {
-		return backlog > share*time.Duration(active)
-	}
+// needsLoop reports whether a backlog is too much for so many loops that are in quick tasks.
+func (p Pace) needsLoop(backlog time.Duration, quick int) bool {
 	return backlog > p.share()*time.Duration(quick)
 }
 
@@ -46,6 +45,14 @@ func (p *Pool) SetPace(pace Pace) {
 	p.pace = pace
 }
 
+// ShortenRounds has each round read fewer clients, for so long. An exchange of several
+// messages with peers then ends sooner at a saturated node, and clients wait longer to be read.
+func (p *Pool) ShortenRounds(d time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.shortUntil = p.now() + d
+}
+
 // A schedule says which task is next.
 type schedule struct {
 	ready    [stages]queue
@@ -58,6 +65,7 @@ type schedule struct {
 	unread      bool          // see [Task.Continue]
 	intakeOpen  bool
 	intakeUntil time.Duration // 0 until the round's first such task
+	shortUntil  time.Duration // see [Pool.ShortenRounds]
 }
 
 func (s *schedule) add(t *Task) {
@@ -94,6 +102,8 @@ func (s *schedule) keepIntakeOpen(now time.Duration) bool {
 		if s.intakeUntil != 0 {
 			s.emptied = s.began
 		}
+	case s.intakeUntil == 0 && now < s.shortUntil:
+		s.intakeUntil = now + shortIntake
 	case s.intakeUntil == 0:
 		s.intakeUntil = now + intakeFor
 	default:

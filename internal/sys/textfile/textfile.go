@@ -3,6 +3,7 @@ package textfile
 
 import (
 	"bytes"
+	"io"
 	"os"
 	"sync"
 
@@ -20,8 +21,12 @@ func Read(path string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	text, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), text)
-	return text, err
+	return io.ReadAll(Decode(bytes.NewReader(text)))
+}
+
+// Decode is [Read] for a file that may be large.
+func Decode(saved io.Reader) io.Reader {
+	return transform.NewReader(saved, unicode.BOMOverride(transform.Nop))
 }
 
 var pipes sync.Map // from a path to a function that gives its bytes

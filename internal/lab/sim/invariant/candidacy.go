@@ -57,6 +57,17 @@ func (g *Group) vote(s *start, m *message.Raft) {
 	}
 }
 
+// dropUnsyncedVotes takes the term with which a new process has begun. A candidate asks for votes while it writes its own, and
+// counts that one only once it is durable. So if an intact disk lacks a term that a candidate which never won had written, that vote was never cast.
+func (g *Group) dropUnsyncedVotes(s *start, term uint64) {
+	for _, c := range g.candidacies {
+		unsynced := !s.beganLost && c.start.history == s.history && c.start.term >= c.term && term < c.term
+		if unsynced && g.leaderOf(c.term) != c {
+			c.trustedVoters = slices.DeleteFunc(c.trustedVoters, func(h *history) bool { return h == s.history })
+		}
+	}
+}
+
 func (g *Group) canWinWarm(c *candidacy) bool {
 	possible := c.members.Count(func(m cluster.Member) bool {
 		hasVoted := slices.ContainsFunc(c.trustedVoters, func(h *history) bool { return h.id == m.Replica })

@@ -81,6 +81,7 @@ func (g *Group) Observe(p Process, r *replica.Report) {
 	}
 	if s == nil {
 		s = g.begin(p, r)
+		g.dropUnsyncedVotes(s, p.Term(g.id))
 	}
 	g.require("lost_replica_is_in_doubt", s.stayedUp || !r.Doubt.StayedUp, "replica %d vouches for itself without a new start", r.Replica)
 	s.update(r, last, max(p.Term(g.id), last.Term))

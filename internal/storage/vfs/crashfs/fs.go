@@ -225,6 +225,13 @@ func (m *FS) SyncDir(dir string) error {
 	})
 }
 
+// DropChanges does what a failed sync of dir may: its changes stay visible, and no later sync stores them.
+func (m *FS) DropChanges(dir string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.pending = slices.DeleteFunc(m.pending, func(l link) bool { return l.in(dir) })
+}
+
 func (m *FS) Free(string) (int64, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()

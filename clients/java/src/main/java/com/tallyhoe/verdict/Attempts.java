@@ -1,0 +1,121 @@
+package com.tallyhoe.verdict;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** Sends a command until it is answered. The proxy sees it through nodes' failures, and this through the proxy's own. */
+record Attempts(Connections connections, long timeoutNanos) {
+    private static final long LONGEST_PAUSE_NANOS = 100_000_000;
+
+    /** Returns until when a call that begins now is tried. */
+    long deadline() {
+        return System.nanoTime() + timeoutNanos;
+    }
+
+    static boolean hasPassed(long deadline) {
+        return System.nanoTime() - deadline >= 0;
+    }
+
+    /** Returns the exception with which an earlier stage has failed. */
+    static Throwable cause(Throwable failure) {
+        return failure instanceof CompletionException ? failure.getCause() : failure;
+    }
+
+    /** Sends a read until it is answered or the time is up. */
+    CompletableFuture<Object> ask(Command command, long deadline) {
+        return new Question(command, deadline, false).attempt();
+    }
+
+    /** Sends a write under the ID, or under new ones if that is null. */
+    CompletableFuture<Outcome> write(Command command, String id, long deadline) {
+        String used = id == null ? Verdict.newId() : id;
+        return settle(used, new Command("REQ", used, command), deadline, id == null).thenCompose(outcome -> {
+            // A write that waits too long is cancelled. An ID that nobody has stored can be replaced.
+            boolean cancelled = outcome instanceof Outcome.NotApplied refusal && refusal.reason().equals("cancelled");
+            return cancelled && id == null && !hasPassed(deadline) ? write(command, null, deadline) : completedFuture(outcome);
+        });
+    }
+
+    /** Sends REQ or CANCEL. An ID is fresh if nobody else can have sent it. */
+    CompletableFuture<Outcome> settle(String id, Command command, long deadline, boolean fresh) {
+        return new Question(command, deadline, true).attempt().thenApply(verdict -> outcomeOf(id, (List<?>) verdict)).exceptionallyCompose(failure -> {
+            if (!(cause(failure) instanceof UnavailableException e)) return failedFuture(failure);
+            return completedFuture(fresh && e.unexecuted ? new Outcome.NotApplied(id, "not-ready") : new Outcome.Unknown(id, e.getMessage()));
+        });
+    }
+
+    private static Outcome outcomeOf(String id, List<?> verdict) {
+        if (verdict.get(0).equals("not-applied")) return new Outcome.NotApplied(id, (String) verdict.get(1));
+        var position = new Outcome.Position((Long) verdict.get(1), (Long) verdict.get(2), (Long) verdict.get(3), (Long) verdict.get(4));
+        Object result = verdict.get(5);
+        if (result instanceof ErrorReply error) return new Outcome.Committed(id, position, null, error.text(), false);
+        // Every connection has the option WON, which adds a field if the result would mislead.
+        boolean won = verdict.size() > 6 ? verdict.get(6).equals(1L) : result != null && !result.equals(0L);
+        return new Outcome.Committed(id, position, result, null, won);
+    }
+
+    /** One command's attempts, which follow each other. */
+    private final class Question {
+        private final CompletableFuture<Object> answer = new CompletableFuture<>();
+        private final Command command;
+        private final long deadline;
+        private final boolean writes;
+        private boolean first = true, unexecuted = true;
+
+        Question(Command command, long deadline, boolean writes) {
+            this.command = command;
+            this.deadline = deadline;
+            this.writes = writes;
+        }
+
+        CompletableFuture<Object> attempt() {
+            connections.send(command).thenAccept(this::judge).exceptionally(failure -> {
+                answer.completeExceptionally(failure);
+                return null;
+            });
+            return answer;
+        }
+
+        private void judge(Object reply) {
+            if (reply instanceof Connection.Lost lost) {
+                tryAgain("no answer from the proxy: " + lost.problem());
+            } else if (reply instanceof ErrorReply error) {
+                if (!passes(error)) throw failureOf(error);
+                tryAgain(error.text());
+            } else if (!writes || settles((List<?>) reply)) {
+                answer.complete(reply);
+            } else {
+                var verdict = (List<?>) reply;
+                tryAgain(verdict.size() > 5 && verdict.get(5) instanceof ErrorReply error ? error.text() : String.valueOf(verdict.get(1)));
+            }
+        }
+
+        private boolean passes(ErrorReply error) {
+            return ErrorReply.hasCode(error, "NOTREADY", "REFUSED") || !writes && ErrorReply.hasCode(error, "OOM", "COPYREFUSED", "UNKNOWN");
+        }
+
+        private RuntimeException failureOf(ErrorReply error) {
+            if (ErrorReply.hasCode(error, "TRIMMED")) return new TrimmedException(error.text());
+            // An error speaks only for its own attempt, and these two not even for that.
+            boolean certain = first && !ErrorReply.hasCode(error, "EXPIRED", "COMMITTED");
+            return certain ? new RefusedException(error.text()) : new UnavailableException(error.text(), false);
+        }
+
+        private void tryAgain(String problem) {
+            first = false;
+            unexecuted &= problem.startsWith("NOTREADY");
+            if (hasPassed(deadline)) throw new UnavailableException(problem, unexecuted);
+            Threads.after(ThreadLocalRandom.current().nextLong(LONGEST_PAUSE_NANOS)).execute(this::attempt);
+        }
+
+        private boolean settles(List<?> verdict) {
+            if (verdict.get(0).equals("committed")) return !ErrorReply.hasCode(verdict.get(5), "COMMITTED"); // it lacks its reply
+            return verdict.get(0).equals("not-applied");
+        }
+    }
+}

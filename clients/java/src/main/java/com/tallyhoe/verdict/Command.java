@@ -1,0 +1,59 @@
+package com.tallyhoe.verdict;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Locale;
+
+/** A command's words. It keeps nothing that its caller can change. */
+final class Command {
+    private final List<byte[]> words = new ArrayList<>();
+
+    /** A collection among the parts stands for its elements. */
+    Command(Object... parts) {
+        for (Object part : parts) {
+            if (part instanceof Command command) words.addAll(command.words);
+            else if (part instanceof Collection<?> several) several.forEach(this::add);
+            else add(part);
+        }
+    }
+
+    private void add(Object word) {
+        words.add(word instanceof byte[] bytes ? bytes.clone() : Text.encode(word));
+    }
+
+    /** Returns a word, or no bytes if the command is shorter. */
+    byte[] word(int at) {
+        return at < words.size() ? words.get(at) : new byte[0];
+    }
+
+    /** Returns a word in upper case. */
+    String name(int at) {
+        return new String(word(at), ISO_8859_1).toUpperCase(Locale.ROOT);
+    }
+
+    /** Drops FAILFAST, with which a resend could be called not applied though an earlier attempt has committed. */
+    Command resendable() {
+        var write = new Command(this);
+        for (int at = 0; ; ) {
+            if (write.name(at).equals("SINCE")) at += 2;
+            else if (write.name(at).equals("FAILFAST")) write.words.remove(at);
+            else return write;
+        }
+    }
+
+    byte[] pack() {
+        var out = new ByteArrayOutputStream(160);
+        out.writeBytes(("*" + words.size() + "\r\n").getBytes(ISO_8859_1));
+        for (byte[] word : words) {
+            out.writeBytes(("$" + word.length + "\r\n").getBytes(ISO_8859_1));
+            out.writeBytes(word);
+            out.write('\r');
+            out.write('\n');
+        }
+        return out.toByteArray();
+    }
+}
