@@ -46,7 +46,7 @@ const (
 	Deleted
 	Expired
 
-	// From level 11, and only for a reader that asks for messages. The key is a channel.
+	// From level 12, and only for a reader that asks for messages. The key is a channel.
 	Published
 	ShardPublished
 )

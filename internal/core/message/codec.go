@@ -142,7 +142,7 @@ func flag(c *codec, v *bool) {
 	}
 }
 
-// flagAndNumber has the bytes of the flag alone while n is 0, as it is below level 11.
+// flagAndNumber has the bytes of the flag alone while n is 0, as it is below level 12.
 func flagAndNumber(c *codec, v *bool, n *int64) {
 	both := uint64(*n) << 1
 	if *v {

@@ -20,7 +20,7 @@ import (
 
 func drawCollectionShape(dice *rand.Rand) shape {
 	sh := drawShape(dice)
-	sh.collections, sh.level, sh.buyerGap = true, cluster.CollectionLevel, 2*sh.buyerGap
+	sh.collections, sh.level, sh.buyerGap = true, cluster.NewestLevel, 2*sh.buyerGap
 	return sh
 }
 

@@ -19,7 +19,7 @@ import (
 
 func drawWaitShape(dice *rand.Rand) shape {
 	sh := drawShape(dice)
-	sh.level = cluster.CollectionLevel
+	sh.level = cluster.NewestLevel
 	return sh
 }
 

@@ -12,7 +12,7 @@ type Level uint8
 // of a cluster below that too, once an operator has raised the level with all nodes stopped.
 const (
 	OldestLevel Level = 10
-	NewestLevel Level = 11
+	NewestLevel Level = 12
 )
 
 // OldestRelease is the one that brought OldestLevel, and so can take a running cluster there.
@@ -28,11 +28,13 @@ const (
 	CollectionLevel Level = 11 // the types of collection, their commands, and the kinds of reply that those give
 	WarningLevel    Level = 11 // a node warns its neighbours that it may pause
 	CartLevel       Level = 11 // the calls of carts, and the keys that those add to a list
-	NamedGroupLevel Level = 11 // CANCEL, FATE and TERM take GROUP
 	BundleLevel     Level = 11 // nodes take ENCODED VALUES
 	ArchiveLevel    Level = 11 // nodes give an archive their entries and its cuts
-	LeadLevel       Level = 11 // entries, snapshots and messages can narrow the lead of IDs
 	NodeCheckLevel  Level = 11 // one check confirms the reads of all the groups that a node leads
+
+	ListLevel       Level = 12 // lists, the pops that block, messages, cmsgpack, and scripts of over 32 KiB
+	NamedGroupLevel Level = 12 // CANCEL, FATE and TERM take GROUP
+	LeadLevel       Level = 12 // entries, snapshots and messages can narrow the lead of IDs
 )
 
 // Old reports whether an entry of level l follows the old rules. No node writes such an entry, and

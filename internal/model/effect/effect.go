@@ -29,7 +29,7 @@ const (
 	Expire      // the key's deadline has come; no write makes this effect, and it is only reported
 	Patch       // overwrite its value from Offset on, after zeros if it is shorter; the log never holds this effect
 
-	// From level 11. The key is a channel and the value a message, which only the feed is given.
+	// From level 12. The key is a channel and the value a message, which only the feed is given.
 	Publish
 	ShardPublish // on a channel of SPUBLISH, which has names of its own
 )

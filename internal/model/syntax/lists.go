@@ -3,7 +3,7 @@ package syntax
 import "github.com/tallyhoe/verdict/internal/model/cluster"
 
 // listCommands have the numbers from 233 to 254. Those that block are in pops.go.
-var listCommands = since(cluster.CollectionLevel, []*Command{
+var listCommands = since(cluster.ListLevel, []*Command{
 	{Name: "lpush", Number: 233, Arity: -3, Keys: OneKey},
 	{Name: "rpush", Number: 234, Arity: -3, Keys: OneKey},
 	{Name: "lpushx", Number: 235, Arity: -3, Keys: OneKey},

@@ -10,7 +10,7 @@ import (
 // This file has the pops that can block, and the words of all pops that name several keys.
 
 // blockingPops have the numbers from 40 to 47, and their twins in [Hiding] those from 49 to 55.
-var blockingPops = since(cluster.CollectionLevel, []*Command{
+var blockingPops = since(cluster.ListLevel, []*Command{
 	{Name: "blpop", Number: 40, Arity: -3, Keys: beforeTimeout, Blocks: popBlock(ParseBlockingPop)},
 	{Name: "brpop", Number: 41, Arity: -3, Keys: beforeTimeout, Blocks: popBlock(ParseBlockingPop)},
 	{Name: "blmpop", Number: 42, Arity: -5, Keys: Movable, FindKeys: countedKeysAfterTimeout, Blocks: popBlock(ListEnds.ParseBlockingMultiPop)},
@@ -22,7 +22,7 @@ var blockingPops = since(cluster.CollectionLevel, []*Command{
 })
 
 // WouldPop is the probe of those: a null if all its keys are absent. No words give it.
-var WouldPop = &Command{Name: "blpop", Number: 48, Arity: -2, Keys: AllKeys, Reads: true, Level: cluster.CollectionLevel}
+var WouldPop = &Command{Name: "blpop", Number: 48, Arity: -2, Keys: AllKeys, Reads: true, Level: cluster.ListLevel}
 
 var beforeTimeout = KeyRange{First: 1, Last: -2, Step: 1}
 

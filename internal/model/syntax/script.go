@@ -11,7 +11,7 @@ const (
 // ScriptLevel returns the level that a source needs, or 0 if any will do or none does.
 func ScriptLevel(source []byte) cluster.Level {
 	if oldMaxScript < len(source) && len(source) <= MaxScript {
-		return cluster.CollectionLevel
+		return cluster.ListLevel
 	}
 	return 0
 }

@@ -37,7 +37,7 @@ var Hiding = func() map[string]*Command {
 		"lmpop": 49, "blpop": 50, "brpop": 51, "blmpop": 52, "bzpopmin": 53, "bzpopmax": 54, "bzmpop": 55,
 	} {
 		twin := *byName[name]
-		twin.Number, twin.Level = number, cluster.CollectionLevel
+		twin.Number, twin.Level = number, max(twin.Level, cluster.CollectionLevel)
 		twins[name] = &twin
 	}
 	return twins
