@@ -41,11 +41,11 @@ func TestAFullClaimSharesNoCore(t *testing.T) {
 
 func TestALargeMachineKeepsJobsOnRealClocksFromTheOthers(t *testing.T) {
 	jobs := []*job{{name: "nodes"}, {name: "simulator", clockless: true}}
-	for cores, want := range map[int]string{2: "0 2 2", 12: "0 2 12", 16: "1 1 16", 24: "1 1 16", 64: "1 1 32"} {
+	for cores, want := range map[int]string{2: "0 2", 12: "0 2", 16: "1 1", 64: "1 1"} {
 		m := &machine{cores: make([]string, cores)}
 		first, rest := m.split(jobs)
-		if got := fmt.Sprint(len(first), len(rest), m.coresForClocks()); got != want || rest[0].clockless {
-			t.Errorf("on %d cores, the jobs that go first, the others and their cores are %s, want %s", cores, got, want)
+		if got := fmt.Sprint(len(first), len(rest)); got != want || rest[0].clockless {
+			t.Errorf("on %d cores, the jobs that go first and the others are %s, want %s", cores, got, want)
 		}
 	}
 }
@@ -55,16 +55,21 @@ func shell(name, script string) *job {
 }
 
 func runJobs(t *testing.T, jobs ...*job) (output string, err error) {
+	return runJobsWithin(t, time.Hour, jobs...)
+}
+
+func runJobsWithin(t *testing.T, limit time.Duration, jobs ...*job) (output string, err error) {
 	for _, program := range []string{"taskset", "chrt"} {
 		if _, err := exec.LookPath(program); err != nil {
 			t.Skipf("skipped for want of %s: apt-get install util-linux", program)
 		}
 	}
-	m, err := newMachine("")
+	m, err := newMachine("", nil)
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer os.RemoveAll(m.work)
+	m.leastLimit = limit
 	var out strings.Builder
 	r := &report{out: &out, began: time.Now()}
 	m.runAll(t.Context(), len(m.cores), jobs, r.add)
@@ -102,6 +107,13 @@ func TestEachJobRunsOnceAndEachFailureIsShown(t *testing.T) {
 	text, _ := os.ReadFile(ran)
 	if got := slices.Sorted(strings.FieldsSeq(string(text))); !slices.Equal(got, want) {
 		t.Errorf("these ran: %v", got)
+	}
+}
+
+func TestAJobThatHangsFailsAndIsShownAtOnce(t *testing.T) {
+	output, err := runJobsWithin(t, 10*time.Millisecond, shell("hung", "exec sleep 3600"))
+	if err == nil || strings.Count(output, "FAIL tests hung: it has not ended within") != 2 {
+		t.Errorf("%v:\n%s", err, output)
 	}
 }
 

@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -22,6 +23,7 @@ type job struct {
 
 	claim     claim
 	clockless bool // it waits for no clock, so it bears any delay, and takes all the processor time that it gets
+	filler    bool // it has no clock, and can use any number of cores, so it gets the time that other jobs leave
 	online    bool // it downloads, so it stays in the machine's network
 	shown     bool // its output is printed even if it passes
 }
@@ -32,6 +34,7 @@ func (j *job) id() string { return j.step + " " + j.name }
 type place struct {
 	prefix    []string // commands that confine it
 	temp, log string
+	limit     time.Duration // after which it counts as hung
 }
 
 type result struct {
@@ -82,7 +85,11 @@ func (j *job) execute(ctx context.Context, p place) (*os.ProcessState, error) {
 	defer log.Close()
 
 	argv := slices.Concat(p.prefix, j.argv)
+	ctx, cancel := context.WithTimeoutCause(ctx, p.limit, fmt.Errorf("it has not ended within %v", p.limit))
+	defer cancel()
 	cmd := exec.CommandContext(ctx, argv[0], argv[1:]...)
+	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGQUIT) } // Go programs print their stacks
+	cmd.WaitDelay = 10 * time.Second
 	cmd.Dir, cmd.Stdout, cmd.Stderr = j.dir, log, log
 	cmd.Env = slices.Concat(cmd.Environ(), j.env, []string{"TMPDIR=" + p.temp})
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
@@ -91,5 +98,5 @@ func (j *job) execute(ctx context.Context, p place) (*os.ProcessState, error) {
 	}
 	defer syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) // what it leaves behind would run on the next job's cores
 	err = cmd.Wait()
-	return cmd.ProcessState, err
+	return cmd.ProcessState, cmp.Or(context.Cause(ctx), err)
 }

@@ -24,6 +24,8 @@ type machine struct {
 	namespaces bool   // it can make network namespaces
 	work, logs string // folders
 	started    int    // jobs
+	known      times
+	leastLimit time.Duration
 }
 
 // memoryPerCore limits how many cores are used, so that large tests fit side by side.
@@ -33,7 +35,7 @@ const memoryPerCore = 3 << 30
 // another job that copied them would keep a volume in use through a power cut, and it could not be mounted afresh.
 var inNamespace = []string{"unshare", "--net", "--mount", "sh", "-c", `ip link set lo up && exec "$@"`, "sh"}
 
-func newMachine(logs string) (*machine, error) {
+func newMachine(logs string, known times) (*machine, error) {
 	var allowed unix.CPUSet
 	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
 		return nil, err
@@ -42,7 +44,7 @@ func newMachine(logs string) (*machine, error) {
 	if err := unix.Sysinfo(&info); err != nil {
 		return nil, err
 	}
-	m := new(machine)
+	m := &machine{known: known, leastLimit: 6 * time.Minute}
 	usable := min(allowed.Count(), max(lane.cores, int(uint64(info.Totalram)*uint64(info.Unit)/memoryPerCore)))
 	for core := 0; len(m.cores) < usable; core++ {
 		if allowed.IsSet(core) {
@@ -69,7 +71,7 @@ func (m *machine) small() bool { return len(m.cores) < 2*wideLane.cores }
 // Cores of their own are not enough: they share the disk, and a busy host stalls every core of a machine that wants them all.
 func (m *machine) split(jobs []*job) (first, rest []*job) {
 	for _, j := range jobs {
-		if j.clockless && !m.small() {
+		if (j.clockless || j.filler) && !m.small() {
 			first = append(first, j)
 		} else {
 			rest = append(rest, j)
@@ -78,9 +80,13 @@ func (m *machine) split(jobs []*job) (first, rest []*job) {
 	return first, rest
 }
 
-// coresForClocks returns how many cores the jobs on real clocks get. That is half of a large machine, as in .ci/await-quiet.
-func (m *machine) coresForClocks() int {
-	return min(len(m.cores), max(len(m.cores)/2, twoWideLanes.cores))
+// limit returns how long j may run. It is there to end a job that hangs, so it is far longer than the job should take.
+func (m *machine) limit(j *job) time.Duration {
+	limit := max(m.leastLimit, 4*time.Duration(m.known[j.id()])*time.Second)
+	if m.small() {
+		return 8 * limit
+	}
+	return limit
 }
 
 // runAll runs each job once on so many cores, and calls done with its result. Whenever cores are free, the first job that fits starts.
@@ -88,7 +94,7 @@ func (m *machine) runAll(ctx context.Context, cores int, jobs []*job, done func(
 	usual, idle := make(loads, cores), make(loads, cores)
 	ended, running := make(chan func()), 0
 	tryToStart := func(j *job) bool {
-		l, background := usual, j.clockless && m.small()
+		l, background := usual, j.filler || j.clockless && m.small()
 		if background {
 			l = idle
 		}
@@ -125,6 +131,7 @@ func (m *machine) place(j *job, cores []string, background bool) place {
 		prefix: []string{"taskset", "--cpu-list", strings.Join(cores, ",")},
 		temp:   filepath.Join(m.work, strconv.Itoa(m.started)), // short, since the path of a socket must be
 		log:    filepath.Join(m.logs, punctuation.ReplaceAllString(j.id(), "-")+".log"),
+		limit:  m.limit(j),
 	}
 	if background {
 		p.prefix = append(p.prefix, "chrt", "--idle", "0")

@@ -8,6 +8,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"flag"
@@ -26,7 +27,7 @@ var (
 	keep = flag.String("keep", "", "keep each job's output in this `folder`")
 	// -record keeps later runs short. It is off because it changes a tracked file. Give it to a whole
 	// run on a quiet machine, once long tests have been added. See journal/237-ci-in-lanes.md.
-	record = flag.Bool("record", false, "update "+timesFile+", by which the longest jobs start first")
+	record = flag.Bool("record", false, "update "+timesFile+", by which the longest jobs start first, and one that hangs is ended")
 )
 
 // No wait for a quiet machine goes on beyond these times from the start of the run, so that the rest ends within 90 minutes.
@@ -63,7 +64,7 @@ func run(ctx context.Context, chosen []string) error {
 	if err != nil {
 		return err
 	}
-	m, err := newMachine(*keep)
+	m, err := newMachine(*keep, known)
 	if err != nil {
 		return err
 	}
@@ -76,8 +77,9 @@ func run(ctx context.Context, chosen []string) error {
 		}
 		chosen = slices.DeleteFunc(stepNames(), func(name string) bool { return slices.Contains(r.leftOut, name) })
 	}
-	r.heading(fmt.Sprintf("the build, on %d cores", len(m.cores)))
-	m.runAll(ctx, len(m.cores), builds(m.work, slices.Contains(chosen, "race")), r.add)
+	compiling := builds(m.work, slices.Contains(chosen, "race"))
+	r.begin(fmt.Sprintf("the build, on %d cores", len(m.cores)), compiling)
+	m.runAll(ctx, len(m.cores), compiling, r.add)
 	if len(r.failures()) > 0 {
 		return r.finish()
 	}
@@ -90,19 +92,19 @@ func run(ctx context.Context, chosen []string) error {
 		known.sort(jobs)
 		first, jobs := m.split(jobs)
 		if len(first) > 0 {
-			r.heading(fmt.Sprintf("all that needs no clock: %d jobs", len(first)))
+			r.begin("all that needs no clock", first)
 			m.runAll(ctx, len(m.cores), first, r.add)
 		}
 		if len(jobs) == 0 || ctx.Err() != nil {
 			continue
 		}
-		r.heading(fmt.Sprintf("%s: %d jobs", p.title, len(jobs)))
+		r.begin(p.title, jobs)
 		if p.quiet {
 			awaitQuiet(ctx, r.began.Add(latestStartOfQuietPhases))
 		} else if len(first) > 0 {
 			awaitQuiet(ctx, r.began.Add(latestStartOfTests))
 		}
-		m.runAll(ctx, m.coresForClocks(), jobs, r.add)
+		m.runAll(ctx, min(len(m.cores), cmp.Or(p.cores, len(m.cores))), jobs, r.add)
 	}
 	if *record {
 		err = known.update(r.results)

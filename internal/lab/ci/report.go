@@ -14,19 +14,26 @@ import (
 	"time"
 )
 
-// A report prints a line as each job ends, and at the end every failure and each step's totals.
+// A report prints a line as each job ends, with the output if it has failed. At the end it prints every failure again, and each step's totals.
 type report struct {
 	out     io.Writer
 	began   time.Time
 	results []result
 	leftOut []string // steps
+	pending int      // jobs since the last heading that have not ended
 }
 
 func (r *report) heading(title string) {
 	fmt.Fprintf(r.out, "\n== %s (at %.0f s)\n", title, time.Since(r.began).Seconds())
 }
 
+func (r *report) begin(title string, jobs []*job) {
+	r.pending = len(jobs)
+	r.heading(fmt.Sprintf("%s: %d jobs", title, len(jobs)))
+}
+
 func (r *report) add(res result) {
+	r.pending--
 	r.results = append(r.results, res)
 	word := "ok"
 	if res.err != nil {
@@ -34,10 +41,17 @@ func (r *report) add(res result) {
 	} else if res.test != "" && res.tests["SKIP"] > 0 {
 		word = "skip"
 	}
-	fmt.Fprintf(r.out, "%-4s %4.0f s %4.0f s of CPU %5d MiB written  %s\n", word, res.took().Seconds(), res.cpu.Seconds(), res.written>>20, res.id())
+	fmt.Fprintf(r.out, "%-4s %4.0f s %4.0f s of CPU %5d MiB written  %s  (at %.0f s, %d to go)\n",
+		word, res.took().Seconds(), res.cpu.Seconds(), res.written>>20, res.id(), res.ended.Sub(r.began).Seconds(), r.pending)
 	if res.err == nil {
 		r.out.Write(res.output)
+	} else {
+		r.printFailure(res)
 	}
+}
+
+func (r *report) printFailure(f result) {
+	fmt.Fprintf(r.out, "\n==== FAIL %s: %v\n%s\n", f.id(), f.err, passing.ReplaceAll(f.output, nil))
 }
 
 func (r *report) failures() []result {
@@ -51,7 +65,7 @@ var passing = regexp.MustCompile(`(?m)^(=== (RUN|PAUSE|CONT)| *--- (PASS|SKIP):|
 func (r *report) finish() error {
 	failures := r.failures()
 	for _, f := range failures {
-		fmt.Fprintf(r.out, "\n==== FAIL %s: %v\n%s", f.id(), f.err, passing.ReplaceAll(f.output, nil))
+		r.printFailure(f)
 	}
 	r.heading("the steps")
 	r.printSteps()

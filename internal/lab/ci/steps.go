@@ -15,9 +15,9 @@ var phases = []phase{
 		{"lint", script(job{claim: lane, clockless: true, online: true}, ".ci/static")},
 		{"tests", ordinaryTests},
 		{"race", raceTests},
-		{"plant", script(job{claim: twoWideLanes, clockless: true, env: []string{"GOMAXPROCS=4"}},
-			goTest+" "+simulator+" -run ^TestPlantedBugs$ -plant -parallel 6")},
-		{"seeds", script(job{claim: wideLane, clockless: true}, goTest+" "+simulator+" -run ^TestSeeds$ -seeds 3000")},
+		{"plant", script(job{claim: anywhere, filler: true, env: []string{"GOMAXPROCS=12"}},
+			goTest+" "+simulator+" -run ^TestPlantedBugs$ -plant -parallel 10")},
+		{"seeds", script(job{claim: anywhere, filler: true}, goTest+" "+simulator+" -run ^TestSeeds$ -seeds 3000")},
 		{"proofs", script(job{claim: wideLane, clockless: true}, "proof/run")},
 		{"fuzz", fuzzers},
 		{"compare", script(job{claim: lane, dir: "compare"}, goTest+" ./...")},
@@ -27,7 +27,7 @@ var phases = []phase{
 	{title: "the large tests", quiet: true, steps: []step{
 		{"large", largeTests},
 	}},
-	{title: "the two election timeouts, on real processes", quiet: true, steps: []step{
+	{title: "the two election timeouts, on real processes", quiet: true, cores: twoWideLanes.cores, steps: []step{
 		{"timed", verdict("bench faults backlog --strict", "bench faults pending forwarded --strict")},
 		{"chaos", verdict("chaos --nodes 5 --seed 1 --rate 20000 --duration 30s --faults kill,pause,kill-all --expect prompt")},
 	}},
@@ -43,7 +43,7 @@ var computing = []string{
 }
 
 const (
-	goTest    = "go test -v -count 1 -timeout 80m"
+	goTest    = "go test -v -count 1 -timeout 0" // see [machine.limit]
 	simulator = "./internal/lab/sim"
 	endToEnd  = "./e2e"
 )
@@ -51,6 +51,7 @@ const (
 type phase struct {
 	title string
 	quiet bool // its jobs measure time, which means nothing while a host keeps this machine from running
+	cores int  // if set, it uses no more
 	steps []step
 }
 

@@ -57,7 +57,7 @@ func eachTest(built string, claimOf func(test) claim, flags ...string) (jobs []*
 }
 
 func testJob(built, name string, flags ...string) *job {
-	argv := []string{filepath.Join(built, "e2e.test"), "-built", built, "-test.v", "-test.timeout", "25m", "-test.run", "^" + name + "$"}
+	argv := []string{filepath.Join(built, "e2e.test"), "-built", built, "-test.v", "-test.run", "^" + name + "$"}
 	return &job{name: name, test: name, dir: endToEnd, argv: append(argv, flags...)}
 }
 

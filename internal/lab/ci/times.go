@@ -12,7 +12,8 @@ import (
 	"strings"
 )
 
-// timesFile has a line "SECONDS STEP NAME" for each long job. It decides only the order, so it may be out of date.
+// timesFile has a line "SECONDS STEP NAME" for each long job. It decides the order, and when a job counts as hung.
+// A job that takes minutes needs a line, which may be rough.
 const timesFile = ".ci/times"
 
 // leastRecorded is the time, in seconds, of the shortest job that is worth a line.
