@@ -33,6 +33,8 @@ const (
 	NodeCheckLevel  Level = 11 // one check confirms the reads of all the groups that a node leads
 
 	ListLevel       Level = 12 // lists, the pops that block, messages, cmsgpack, and scripts of over 32 KiB
+	CartGuardLevel  Level = 12 // carts heed deleted records, early refunds and new pools, and an outbox's exemptions have bounds
+	WholeJoinLevel  Level = 12 // a joined read can answer for a whole transaction
 	NamedGroupLevel Level = 12 // CANCEL, FATE and TERM take GROUP
 	LeadLevel       Level = 12 // entries, snapshots and messages can narrow the lead of IDs
 )
