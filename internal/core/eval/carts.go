@@ -66,15 +66,17 @@ func isOutbox(key []byte) bool {
 }
 
 // exhaustsOutbox reports whether last, as the last ID of the stream under key, could leave a cart's result without an ID.
-func exhaustsOutbox(key []byte, last entryID) bool { return last.ms > math.MaxInt64 && isOutbox(key) }
+func (t *Tx) exhaustsOutbox(key []byte, last entryID) bool {
+	return t.rules.Level >= cluster.OutboxIDLevel && last.ms > math.MaxInt64 && isOutbox(key)
+}
 
 // exhaustsOutboxWith is exhaustsOutbox for the stream, if any, that is to be moved or copied from source.
 func (t *Tx) exhaustsOutboxWith(key, source []byte) bool {
-	if !isOutbox(key) {
+	if t.rules.Level < cluster.OutboxIDLevel || !isOutbox(key) {
 		return false
 	}
 	s, ok := t.openStream(source)
-	return ok && exhaustsOutbox(key, s.last)
+	return ok && t.exhaustsOutbox(key, s.last)
 }
 
 var (

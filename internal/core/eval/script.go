@@ -30,6 +30,7 @@ func runScript(t *Tx, args [][]byte, readOnly bool) value.Value {
 	keys, _ := syntax.ScriptKeys(args)
 	s := lua.Script{Source: args[1], Keys: args[keys.First : keys.Last+1], Args: args[keys.Last+1:], Seed: uint64(t.Time())<<24 ^ t.version()}
 	s.Unrevised, s.WithStruct = t.rules.Level.Old(), t.rules.Level >= cluster.CollectionLevel
+	s.WithMsgpack = t.rules.Level >= cluster.ListLevel
 	if !s.Unrevised { // the steps so far tell the scripts of one transaction apart
 		s.Seed ^= xxh3.HashSeed(t.id[:], uint64(t.scripts.Steps()))
 	}

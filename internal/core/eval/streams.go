@@ -128,7 +128,7 @@ func xadd(t *Tx, args [][]byte) value.Value {
 	if !s.last.before(a.id) {
 		return errOldEntryID
 	}
-	if !a.autoID && exhaustsOutbox(args[1], a.id) {
+	if !a.autoID && t.exhaustsOutbox(args[1], a.id) {
 		return errOutboxID
 	}
 	if closed := s.add(a.id, a.fields); closed || !a.roughly { // a block goes for each that comes
@@ -205,7 +205,7 @@ func xsetID(t *Tx, args [][]byte) value.Value {
 	if err != nil {
 		return failure(err)
 	}
-	if exhaustsOutbox(args[1], id) {
+	if t.exhaustsOutbox(args[1], id) {
 		return errOutboxID
 	}
 	return t.onStream(args[1], func(s *stream) value.Value { return s.setID(id, added, maxDeleted) })

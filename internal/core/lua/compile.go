@@ -160,7 +160,7 @@ func (c *compiler) identifier(e *ast.IdentExpr) expression {
 		return constant(globals[name])
 	}
 	return func(f *frame) any {
-		if name == "cmsgpack" && f.withStruct {
+		if name == "cmsgpack" && f.withMsgpack {
 			return msgpackLibrary
 		}
 		if name == "struct" && f.withStruct {

@@ -51,23 +51,23 @@ type Script struct {
 
 	// Unrevised keeps the differences from Redis that scripts had below level 10, since a log may hold such a script.
 	Unrevised bool
-	// WithStruct gives it the libraries struct and cmsgpack, which scripts have from level 11.
-	WithStruct bool
+	// WithStruct gives it the library struct, which scripts have from level 11. WithMsgpack gives it cmsgpack, from level 12.
+	WithStruct, WithMsgpack bool
 }
 
 // A thread is the state of one run.
 type thread struct {
 	*Budget
 	scratch
-	host       Host
-	keys, args *table
-	random     uint64
-	unrevised  bool
-	withStruct bool
-	line       int
-	depth      int      // of calls
-	words      [][]byte // of the last command
-	text       []byte   // their memory
+	host                    Host
+	keys, args              *table
+	random                  uint64
+	unrevised               bool
+	withStruct, withMsgpack bool
+	line                    int
+	depth                   int      // of calls
+	words                   [][]byte // of the last command
+	text                    []byte   // their memory
 }
 
 // Run runs s, and returns its reply or an error. The caller must drop the effects of a script that fails.
@@ -77,7 +77,8 @@ func Run(s Script, host Host, budget *Budget) (reply value.Value) {
 	}
 	t := threads.Get().(*thread)
 	defer t.release()
-	t.Budget, t.host, t.random, t.unrevised, t.withStruct = budget, host, s.Seed, s.Unrevised, s.WithStruct
+	t.Budget, t.host, t.random, t.unrevised = budget, host, s.Seed, s.Unrevised
+	t.withStruct, t.withMsgpack = s.WithStruct, s.WithMsgpack
 	defer func() {
 		if cause := recover(); cause != nil {
 			reply = t.failure(cause)

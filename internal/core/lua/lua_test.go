@@ -25,7 +25,7 @@ func runAs(source string, unrevised bool) (reply string, steps int) {
 	watchdog := time.AfterFunc(20*time.Second, func() { panic(fmt.Sprintf("this script does not end: %.200s", source)) })
 	defer watchdog.Stop()
 	var b Budget
-	v := Run(Script{Source: []byte(source), Keys: [][]byte{[]byte("k")}, Args: [][]byte{[]byte("a")}, Unrevised: unrevised, WithStruct: !unrevised}, echo{}, &b)
+	v := Run(Script{Source: []byte(source), Keys: [][]byte{[]byte("k")}, Args: [][]byte{[]byte("a")}, Unrevised: unrevised, WithStruct: !unrevised, WithMsgpack: !unrevised}, echo{}, &b)
 	return show(v), b.Steps()
 }
 

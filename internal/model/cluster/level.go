@@ -32,11 +32,14 @@ const (
 	ArchiveLevel    Level = 11 // nodes give an archive their entries and its cuts
 	NodeCheckLevel  Level = 11 // one check confirms the reads of all the groups that a node leads
 
-	ListLevel       Level = 12 // lists, the pops that block, messages, cmsgpack, and scripts of over 32 KiB
-	CartGuardLevel  Level = 12 // carts heed deleted records, early refunds and new pools, and an outbox's exemptions have bounds
-	WholeJoinLevel  Level = 12 // a joined read can answer for a whole transaction
-	NamedGroupLevel Level = 12 // CANCEL, FATE and TERM take GROUP
-	LeadLevel       Level = 12 // entries, snapshots and messages can narrow the lead of IDs
+	ListLevel         Level = 12 // lists, the pops that block, messages, cmsgpack, and scripts of over 32 KiB
+	CartGuardLevel    Level = 12 // carts heed deleted records, early refunds and new pools, and an outbox's exemptions have bounds
+	WholeJoinLevel    Level = 12 // a joined read can answer for a whole transaction
+	MemberChargeLevel Level = 12 // a range is charged for the members that it yields; ZSCAN's cursor names its collection
+	DigestLevel       Level = 12 // entries, decided writes and snapshots have digests of the state
+	OutboxIDLevel     Level = 12 // no command may use up the IDs of an outbox
+	NamedGroupLevel   Level = 12 // CANCEL, FATE and TERM take GROUP
+	LeadLevel         Level = 12 // entries, snapshots and messages can narrow the lead of IDs
 )
 
 // Old reports whether an entry of level l follows the old rules. No node writes such an entry, and
