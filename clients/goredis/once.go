@@ -7,6 +7,7 @@ package goredis
 
 import (
 	"context"
+	"net"
 
 	"github.com/redis/go-redis/v9"
 
@@ -14,7 +15,9 @@ import (
 )
 
 // Once makes each call of r take effect at most once, however often r sends it, and returns r.
-// Add other hooks first, or they see each command behind its prefix.
+// Add other hooks first, or they see each command behind its prefix. Call it before r's first command.
+//
+// A command that go-redis sends past its hooks, as with AutoPipelineOptions.FullDuplex, fails with [ErrUnguarded].
 //
 // Do not give it the clients of a ClusterClient's nodes. That resends from outside them, so each copy would get a new ID.
 func Once(r *redis.Client) *redis.Client {
@@ -25,7 +28,15 @@ func Once(r *redis.Client) *redis.Client {
 // A hook runs outside go-redis's loops of retries, so every copy of a command has the same ID.
 type hook struct{}
 
-func (hook) DialHook(next redis.DialHook) redis.DialHook { return next }
+func (hook) DialHook(next redis.DialHook) redis.DialHook {
+	return func(ctx context.Context, network, addr string) (net.Conn, error) {
+		c, err := next(ctx, network, addr)
+		if err != nil {
+			return nil, err
+		}
+		return guard(c), nil
+	}
+}
 
 func (hook) ProcessHook(next redis.ProcessHook) redis.ProcessHook {
 	return func(ctx context.Context, cmd redis.Cmder) error { return next(ctx, withID(cmd)) }

@@ -1,12 +1,23 @@
 // Makes it safe for ioredis to resend writes: const r = once(new Redis(6400)). See docs/gateways.md for the errors.
-import { ReplyError } from "ioredis";
+//
+// ioredis queues, resends and drops commands one by one, in many ways. But it asks each command for its bytes whenever it
+// writes it, so every rule is checked there:
+//
+//  1. All copies of a command have one ID.
+//  2. A command is not written once its caller has an answer, such as a timeout. If it has been, its connection is closed.
+//  3. A transaction's commands are written only behind its own MULTI, and its EXEC only behind all of them.
+//  4. An EXEC is written only on the connection that has its watches.
+//
+// A command that breaks a rule still needs a reply, so PING or DISCARD takes its place.
+import { Command, ReplyError } from "ioredis";
 import { newId } from "./id.mjs";
 
-/** @typedef {import("ioredis").Command} Command */
-/** @typedef {{socket?: object}} Watch the connection on which a WATCH was last sent */
+/** @typedef {import("node:net").Socket} Socket */
+/** @typedef {{socket?: Socket}} Watch the connection on which a WATCH was first sent */
+/** @typedef {{commands: Command[], written: number, end?: Command}} Transaction from MULTI on; `written` counts its latest copy */
 
 const ADAPTED = Symbol("once");
-const DISCARD = "*1\r\n$7\r\nDISCARD\r\n";
+const DISCARD = "*1\r\n$7\r\nDISCARD\r\n", PING = "*1\r\n$4\r\nPING\r\n";
 
 /**
  * Makes each call of `client` take effect at most once, however often `client` sends it, and returns `client`.
@@ -19,16 +30,9 @@ export function once(client) {
     throw new TypeError("once takes a Redis of ioredis, and no Cluster: connect a plain client to the proxy, or to any node");
   }
   if (!adopt(client)) return client;
-  const { sendCommand, duplicate } = client;
-  /** @type {Watch[]} */
-  let watches = [];
+  const { sendCommand, duplicate } = client, guard = new Guard(client);
   client.sendCommand = (command, stream) => {
-    if (adopt(command)) { // or it is being sent again
-      const name = command.name.toLowerCase();
-      if (name === "watch") watches.push(follow(command));
-      else if (name !== "once") giveId(command, name === "exec" ? watches : []);
-      if (name === "exec" || name === "discard" || (name === "unwatch" && !command.inTransaction)) watches = [];
-    }
+    if (adopt(command)) guard.take(command); // or it is being sent again
     return sendCommand.call(client, command, stream);
   };
   client.duplicate = /** @type {any} */ ((/** @type {any} */ options) => once(duplicate.call(client, options)));
@@ -40,32 +44,97 @@ function adopt(object) {
   return !object[ADAPTED] && (object[ADAPTED] = true);
 }
 
-/** @param {Command} command */
-function follow(command) {
-  /** @type {Watch} */
-  const watch = {};
-  const { toWritable } = command;
-  command.toWritable = (socket) => toWritable.call(command, (watch.socket = socket));
-  return watch;
+class Guard {
+  /** @type {Watch[]} what the next EXEC depends on */
+  #watches = [];
+  /** @type {Transaction | undefined} the one that the caller has begun and not ended */
+  #begun;
+  /** @type {WeakMap<Socket, Transaction>} the one that the server has open */
+  #open = new WeakMap();
+  #client;
+
+  /** @param {import("ioredis").Redis} client */
+  constructor(client) {
+    this.#client = client;
+  }
+
+  /** Is given each command once, in the caller's order. @param {Command} command */
+  take(command) {
+    const name = this.#nameOf(command);
+    // These change no key, and ioredis sends them itself when it reconnects.
+    if (Command.checkFlag("HANDSHAKE_COMMANDS", name) || name.endsWith("subscribe") || name === "quit") return;
+    if (name === "multi") this.#begun ??= { commands: [], written: 0 };
+    const transaction = this.#begun, watches = name === "exec" ? this.#watches : [];
+    /** @type {Watch} */
+    const watch = {};
+    const ends = name === "exec" || name === "discard" || name === "reset";
+    transaction?.commands.push(command);
+    if (transaction && ends) transaction.end = command;
+    if (ends) this.#begun = undefined;
+    if (ends || (name === "unwatch" && !transaction)) this.#watches = [];
+    if (name === "watch" && !transaction) this.#watches.push(watch);
+
+    const { toWritable } = command, hasId = command.name.toLowerCase() === "once";
+    let id = ""; // dated when it is first sent, since it may wait long for a connection
+    /** @type {Socket | undefined} */
+    let sentOn;
+    this.#whenAbandoned(command, () => sentOn && hangUp(sentOn));
+    command.toWritable = (/** @type {any} */ socket) => {
+      const watched = watches.every((each) => !id && each.socket === socket);
+      const inTurn = this.#isInTurn(command, transaction, socket);
+      const closes = ends && this.#open.get(socket) === transaction && this.#open.delete(socket);
+      if (command.isSettled || !watched || !inTurn) {
+        const { resolve } = command;
+        const error = id ? `UNKNOWN ${hasId ? command.args[0] : id}` : "EXECABORT Transaction discarded because a part of it was lost or timed out";
+        command.resolve = id || watched ? () => command.reject(new ReplyError(error)) : () => resolve(null);
+        return closes ? DISCARD : PING;
+      }
+      if (transaction && transaction.written++ === 0) this.#open.set(socket, transaction);
+      watch.socket ??= socket;
+      sentOn = socket;
+      id ||= newId(); // reads get one too: the server ignores it, and so no list of writes can be out of date
+      // After NOSCRIPT, ioredis would run a transaction's script by itself. To a socket that it does not know, it sends the source.
+      const encoded = toWritable.call(command, transaction ? {} : socket);
+      return hasId ? encoded : prefix(encoded, id);
+    };
+  }
+
+  /** @param {Command} command */
+  #nameOf(command) {
+    const name = command.name.toLowerCase();
+    if (name === "once") return String(command.args[1]).toLowerCase();
+    return name === "req" && this.#begun && /^exec$/i.test(String(command.args.at(-1))) ? "exec" : name;
+  }
+
+  /** Checks rule 3. @param {Command} command @param {Transaction | undefined} transaction @param {Socket} socket */
+  #isInTurn(command, transaction, socket) {
+    const open = this.#open.get(socket);
+    if (!transaction) return !open;
+    if (command !== transaction.commands[0]) return open === transaction && command === transaction.commands[transaction.written];
+    transaction.written = 0;
+    return !open && !transaction.end?.isSettled; // or nothing might end it
+  }
+
+  /** Calls `then` if ioredis answers a command for which the server still owes a reply. @param {Command} command @param {() => void} then */
+  #whenAbandoned(command, then) {
+    const client = this.#client, { resolve, reject } = command;
+    command.reject = (error) => {
+      if (!(error instanceof ReplyError) && !command.isSettled) then();
+      reject(error);
+    };
+    if (!client.options.blockingTimeout || !Command.checkFlag("BLOCKING_COMMANDS", command.name)) return;
+    command.resolve = (reply) => {
+      if (client.commandQueue.toArray().some((item) => item.command === command)) then();
+      return resolve(reply);
+    };
+  }
 }
 
-/**
- * Reads get an ID too. The server ignores it, and so no list of writes can be out of date.
- * @param {Command} command
- * @param {Watch[]} watches what an EXEC depends on
- */
-function giveId(command, watches) {
-  const { toWritable, resolve } = command;
-  let id = ""; // dated when it is first sent, since it may wait long for a connection
-  command.toWritable = (socket) => {
-    // A watch dies with its connection, and ioredis would send the transaction on the next one without it.
-    if (watches.some((watch) => id || watch.socket !== socket)) {
-      command.resolve = id ? () => command.reject(new ReplyError(`UNKNOWN ${id}`)) : () => resolve(null);
-      return DISCARD;
-    }
-    id ||= newId();
-    return prefix(toWritable.call(command, socket), id);
-  };
+/** Closes a connection so that the server refuses what still waits in it. A reset also drops what has not left this machine. @param {Socket} socket */
+function hangUp(socket) {
+  if (socket.destroyed) return;
+  if (socket.remotePort && !("encrypted" in socket)) socket.resetAndDestroy();
+  else socket.destroy();
 }
 
 /** @param {string | Buffer} encoded a command in RESP @param {string} id */

@@ -5,10 +5,19 @@
  * @returns {Client}
  */
 export function once<Client extends import("ioredis").Redis>(client: Client): Client;
-export type Command = import("ioredis").Command;
+export type Socket = import("node:net").Socket;
 /**
- * the connection on which a WATCH was last sent
+ * the connection on which a WATCH was first sent
  */
 export type Watch = {
-    socket?: object;
+    socket?: Socket;
 };
+/**
+ * from MULTI on; `written` counts its latest copy
+ */
+export type Transaction = {
+    commands: Command[];
+    written: number;
+    end?: Command;
+};
+import { Command } from "ioredis";

@@ -1,5 +1,6 @@
 """Makes it safe for redis-py to resend writes: r = once(redis.Redis(port=6400)). See docs/gateways.md for the errors."""
 
+import math
 from collections.abc import Iterator
 from contextlib import contextmanager
 from functools import cache
@@ -11,6 +12,8 @@ import redis.asyncio
 from .model import new_id
 
 Client = TypeVar("Client", bound="redis.Redis | redis.asyncio.Redis")
+
+_LOST_WATCH = "The connection was lost while watching one or more keys"
 
 
 def once(client: Client) -> Client:
@@ -37,6 +40,32 @@ class _Name(str):
         return f"ONCE {self.id} {self}".encode(encoding, errors)
 
 
+class _Watching:
+    """Keeps a pipeline's watches from dying unnoticed. redis-py opens a closed connection again without a word."""
+
+    connection: Any
+    watching: bool
+    _watched: Any = None  # the socket that has the watches
+
+    def _socket(self) -> Any:
+        connection = getattr(self.connection, "_conn", self.connection)  # a client's cache wraps it
+        connection.next_health_check = math.inf  # a check that fails would reconnect; the next reply sets the time again
+        return connection._writer if hasattr(connection, "_writer") else connection._sock
+
+    def _has_lost_watch(self) -> bool:
+        return self.watching and self._socket() is not self._watched
+
+    def parse_response(self, connection: Any, name: str, **options: Any) -> Any:
+        if name == "WATCH" and not self.watching:
+            self._watched = self._socket()
+        return super().parse_response(connection, name, **options)  # type: ignore[misc]
+
+    def _execute_transaction(self, *args: Any) -> Any:
+        if self._has_lost_watch():
+            raise redis.WatchError(_LOST_WATCH)
+        return super()._execute_transaction(*args)  # type: ignore[misc]
+
+
 @cache
 def _adapted(base: Any) -> Any:
     class Once(base):
@@ -44,17 +73,31 @@ def _adapted(base: Any) -> Any:
 
         def execute_command(self, name: str | bytes, *args: Any, **options: Any) -> Any:
             text = name.decode() if isinstance(name, bytes) else name
+            if text.upper() in ("MULTI", "WATCH") and not isinstance(self, _Watching):
+                raise redis.DataError(f"{text} needs a pipeline: a client would send what follows it on any connection")
             return super().execute_command(text if text.upper() == "ONCE" else _Name(text), *args, **options)
 
         def pipeline(self, *args: Any, **options: Any) -> Any:
             return once(super().pipeline(*args, **options))
 
-    class Pipeline(Once):
+    class Pipeline(_Watching, Once):
+        def immediate_execute_command(self, *args: Any, **options: Any) -> Any:
+            if self._has_lost_watch():
+                self.reset()
+                raise redis.WatchError(_LOST_WATCH)
+            return super().immediate_execute_command(*args, **options)
+
         def execute(self, *args: Any, **options: Any) -> Any:
             with _true_errors(self.command_stack):
                 return super().execute(*args, **options)
 
-    class AsyncPipeline(Once):
+    class AsyncPipeline(_Watching, Once):
+        async def immediate_execute_command(self, *args: Any, **options: Any) -> Any:
+            if self._has_lost_watch():
+                await self.reset()
+                raise redis.WatchError(_LOST_WATCH)
+            return await super().immediate_execute_command(*args, **options)
+
         async def execute(self, *args: Any, **options: Any) -> Any:
             with _true_errors(self.command_stack):
                 return await super().execute(*args, **options)

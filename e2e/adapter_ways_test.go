@@ -1,0 +1,74 @@
+package e2e
+
+import (
+	"errors"
+	"net"
+	"strings"
+	"testing"
+
+	"github.com/redis/go-redis/v9"
+
+	"github.com/tallyhoe/verdict/clients/goredis"
+)
+
+func TestIoredisSendsNothingLateOrOutsideItsTransaction(t *testing.T) {
+	t.Parallel()
+	untimed(t)
+	argv := inNode(t, "testdata/adapters/ways.mjs")
+	_, port, _ := net.SplitHostPort(startSidecar(t, startCluster(t, withoutElections)).addr)
+	for way := range strings.FieldsSeq(`offline offline-pipeline offline-transaction offline-script behind-a-block blocking-timeout
+		forgotten-script unpipelined-cut unpipelined-dropped-exec unpipelined-resent unpipelined-resent-without-multi
+		reconnect-on-error autopipelining no-resending no-offline-queue resp2`) {
+		t.Run(way, func(t *testing.T) {
+			same(t, strings.TrimSpace(output(t, "", argv[0], append(argv[1:], port, way)...)), "ok")
+		})
+	}
+}
+
+func TestInRedisPyAWatchDiesWithItsConnection(t *testing.T) {
+	t.Parallel()
+	untimed(t)
+	textOf(t, "../clients/python/verdict/adapter.py") // for the test cache
+	_, port, _ := net.SplitHostPort(startSidecar(t, startCluster(t, withoutElections)).addr)
+	for name, find := range map[string]func(*testing.T) string{"oldest": needRedisPy, "newest": needNewestRedisPy} {
+		for _, style := range []string{"sync", "asyncio"} {
+			t.Run(name+" "+style, func(t *testing.T) {
+				program := tempFile(t, "watches.py", textOf(t, "testdata/adapters/watches.py"))
+				same(t, strings.TrimSpace(output(t, "", "env", "PYTHONPATH=../clients/python", find(t), "-B", program, port, style)), "ok")
+			})
+		}
+	}
+}
+
+// Each way of sending loses its reply. One that go-redis takes past its hooks must be refused instead.
+func TestNoModeOfGoRedisPassesTheAdapterBy(t *testing.T) {
+	t.Parallel()
+	untimed(t)
+	c := startCluster(t, withoutElections)
+	node, ctx := dial(t, c.Addrs()[0]), bounded(t)
+	addr := "127.0.0.1:" + startProxyKiller(t, c)
+	duplex := &redis.AutoPipelineOptions{FullDuplex: true}
+	for name, way := range map[string]func(*redis.Client) (redis.Cmdable, error){
+		"timeout":     func(r *redis.Client) (redis.Cmdable, error) { return r.WithTimeout(testTimeout), nil },
+		"auto":        func(r *redis.Client) (redis.Cmdable, error) { return r.AutoPipeline() },
+		"async":       func(r *redis.Client) (redis.Cmdable, error) { return r.AsyncAutoPipeline() },
+		"duplex":      func(r *redis.Client) (redis.Cmdable, error) { return r.AutoPipelineWithOptions(duplex) },
+		"duplexAsync": func(r *redis.Client) (redis.Cmdable, error) { return r.AsyncAutoPipelineWithOptions(duplex) },
+	} {
+		r := goredis.Once(redis.NewClient(&redis.Options{Addr: addr, ReadTimeout: testTimeout}))
+		via, err := way(r)
+		must(t, err)
+		sum, err := via.Incr(ctx, "lose:"+name).Result()
+		if strings.HasPrefix(name, "duplex") {
+			same(t, errors.Is(err, goredis.ErrUnguarded), true)
+			same(t, node.do("EXISTS", "lose:"+name), 0)
+		} else {
+			must(t, err)
+			same(t, sum, 1)
+			node.expect("1", "GET", "lose:"+name)
+		}
+		messages := r.Subscribe(ctx, "news")
+		_, err = messages.Receive(ctx)
+		must(t, errors.Join(err, messages.Close(), r.Close()))
+	}
+}
