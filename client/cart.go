@@ -49,9 +49,7 @@ func (c *Client) ConfirmCart(ctx context.Context, purchase Cart) (CartState, err
 	}
 	parts, _ := cart.Describe(items) // the node says what is wrong
 	cmd := cartCommand("CONFIRM", purchase.Name)
-	if purchase.Data != "" {
-		cmd.word("DATA").word(purchase.Data)
-	}
+	cmd.word("DATA").word(purchase.Data) // also if it is empty, or a seat of that name would pass for it
 	for _, it := range items {
 		cmd.word(it.Key).word(it.Units)
 	}

@@ -103,7 +103,7 @@ func (c *Client) Do(ctx context.Context, cmd *Command, opts ...WriteOption) Outc
 func (c *Client) do(ctx context.Context, w *waiter, cmd *Command, opts []WriteOption) Outcome {
 	defer c.recycle(w)
 	w.wait(ctx, c.startWrite(ctx, cmd, ctx.Err(), (*writeWaiter)(w), opts))
-	return w.outcome.judgedBy(cmd.held)
+	return w.outcome
 }
 
 // Start makes a write, and calls done exactly once with its outcome, perhaps before
@@ -114,11 +114,7 @@ func (c *Client) do(ctx context.Context, w *waiter, cmd *Command, opts []WriteOp
 // That may be one that done starts before Start returns. So do not start one while holding
 // a lock that a callback needs, not even in a callback.
 func (c *Client) Start(cmd *Command, done func(Outcome), opts ...WriteOption) {
-	caller := writeCaller(done)
-	if held := cmd.held; held != nil {
-		caller = func(o Outcome) { done(o.judgedBy(held)) }
-	}
-	c.startWrite(context.Background(), cmd, nil, caller, opts)
+	c.startWrite(context.Background(), cmd, nil, writeCaller(done), opts)
 }
 
 // startWrite submits cmd, unless refuse is a reason not to.

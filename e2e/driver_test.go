@@ -28,6 +28,7 @@ import (
 //	try token ms seat…         best ID token n ms prefix row…      bits | left prefix row…
 //	write ID command key word…  read command key word…             get key…        ttl key
 //	order name data seat…      data | wait name, of a cart
+//	wins ID command key word…, which gives only whether the write has won
 //	holds token seat…, which holds each by itself, all at once, and gives the first letter of each outcome
 //	fail key code, which gives the error of a script that fails with that code
 //
@@ -109,6 +110,8 @@ func (d *goDriver) call(line string) string {
 	case "follow":
 		go d.follow(w[1])
 		return "ok"
+	case "wins":
+		return fmt.Sprint(d.write(w).Won())
 	case "map":
 		return fmt.Sprint(d.shown.Load())
 	default:
@@ -143,7 +146,7 @@ func (d *goDriver) write(w []string) client.Outcome {
 		return d.c.Unreserve(ctx, w[2], w[3], with...)
 	case "refund":
 		return d.c.Refund(ctx, w[2], number(3), with...)
-	case "write":
+	case "write", "wins":
 		return d.c.Do(ctx, new(client.Command).Raw(w[2], []byte(w[3]), bytes.Fields([]byte(strings.Join(w[4:], " ")))...), with...)
 	case "incr":
 		return d.c.Incr(ctx, w[2], 1, with...)
@@ -168,8 +171,10 @@ func (d *goDriver) read(w []string) string {
 		w = []string{"read", "PTTL", w[1]}
 	}
 	reply, err := d.c.Read(d.t.Context(), w[1], w[2], w[3:]...)
-	if err != nil {
+	if _, refused := errors.AsType[client.ServerError](err); refused && !errors.Is(err, client.ErrTimeout) {
 		return "refused"
+	} else if err != nil {
+		return err.Error()
 	}
 	return fmt.Sprint(reply.N)
 }

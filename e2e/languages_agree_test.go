@@ -90,7 +90,7 @@ func (s conformance) deletedShow(t *testing.T) {
 			expectStory(t, name, d, again+again)
 			// Without its note, the part may as well have been lost.
 			same(t, s.witness.Del(bounded(t), note).Won(), true)
-			expectStory(t, name, d, strings.ReplaceAll(again, "sold", "pending"))
+			expectStory(t, name, d, strings.ReplaceAll(again, "sold", "pending")+"wait @ -> pending")
 		}
 	}
 }

@@ -17,7 +17,7 @@ import (
 // The proxy repeats a winner's reply, or drops a loser's. Either way, a loser is next in line for a reply that says "won".
 func TestThePackagesNoticeAReplyThatBelongsToAnotherCall(t *testing.T) {
 	t.Parallel()
-	const won, lost = "*6 +committed :0 :1 :2 :0 +OK ", "*6 +committed :0 :1 :2 :0 $-1 "
+	const won, lost = "*7 +committed :0 :1 :2 :0 +OK :1 ", "*7 +committed :0 :1 :2 :0 $-1 :0 "
 	var seen sync.Map
 	url := fakeProxy(t, func(words []any) string {
 		seat, reply := words[3].(string), lost
@@ -186,7 +186,7 @@ func TestInEveryPackageAGroupThatIsDownDelaysNoOther(t *testing.T) {
 		if words[3] == "{a}:down" { // {a} is in the last of three groups, and {b} in the first
 			<-t.Context().Done()
 		}
-		return "*6\r\n+committed\r\n:0\r\n:1\r\n:2\r\n:0\r\n+OK\r\n"
+		return "*7\r\n+committed\r\n:0\r\n:1\r\n:2\r\n:0\r\n+OK\r\n:1\r\n"
 	})
 	for name, program := range driverPrograms {
 		t.Run(name, func(t *testing.T) {

@@ -1,15 +1,13 @@
 // Seats, pools, carts and the feed of a Verdict cluster, through `verdict proxy`. See docs/gateways.md.
 import { Connections, Refused, Trimmed, Unavailable, Unexecuted, slotOfKey } from "./connection.mjs";
 import { newId } from "./id.mjs";
-import { decode } from "./text.mjs";
 
 export { once } from "./adapter.mjs";
 export { Refused, Trimmed, Unavailable, newId };
 
 /**
  * The write is durable, and `result` is its reply. If that is an error, it is in `error`, and nothing changed.
- * `won` says that a write's conditions held. For most writes, that means a result other than null or 0.
- * For a counter, use `result`.
+ * `won` is the server's word that the write's conditions held. A script has won unless it returned null or 0, whatever it wrote.
  * @typedef {{status: "committed", id: string, won: boolean, result: unknown, error: string | null, position: Position}} Committed
  */
 /**
@@ -23,6 +21,7 @@ export { Refused, Trimmed, Unavailable, newId };
  */
 /** @typedef {Committed | NotApplied | Unknown} Outcome */
 /** @typedef {{group: number, term: number, index: number, offset: number}} Position */
+/** @typedef {string | string[]} Seats */
 /** @typedef {{id?: string}} WriteOptions */
 /** @typedef {"sold" | "void" | "refunded" | "pending"} CartState */
 /** @typedef {{kind: "set" | "del" | "expired", key: string, value: string | null, version: number}} Change */
@@ -77,10 +76,10 @@ export class Verdict {
     try {
       const verdict = await this.#proxy.askUntil(deadline, name, args);
       if (verdict[0] === "not-applied") return { status: "not-applied", id, won: false, reason: verdict[1] };
-      const [, group, term, index, offset, reply, told] = verdict;
+      const [, group, term, index, offset, reply, won] = verdict;
+      if (won === undefined) throw new Unavailable("the proxy is too old to say who won; upgrade it");
       const [result, error] = reply instanceof Error ? [null, reply.message] : [reply, null];
-      const held = error === null && (told === undefined ? won(args.slice(1), result) : told === 1);
-      return { status: "committed", id, won: held, result, error, position: { group, term, index, offset } };
+      return { status: "committed", id, won: won === 1, result, error, position: { group, term, index, offset } };
     } catch (e) {
       if (fresh && e instanceof Unexecuted) return { status: "not-applied", id, won: false, reason: "not-ready" };
       if (e instanceof Unavailable) return { status: "unknown", id, won: null, reason: e.message };
@@ -125,9 +124,10 @@ export class Verdict {
 
   /**
    * Takes seats of one tag, if all are free.
-   * @param {string[]} seats @param {string} token @param {number} ttlMs @param {WriteOptions} [options]
+   * @param {Seats} seats @param {string} token @param {number} ttlMs @param {WriteOptions} [options]
    */
   hold(seats, token, ttlMs, options) {
+    seats = each(seats);
     const forAny = ["MSETEX", seats.length, ...seats.flatMap((seat) => [seat, token]), "NX", "PX", ttlMs];
     return this.#call(seats.length === 1 ? ["SET", ...forAny.slice(2)] : forAny, forAny, options);
   }
@@ -135,9 +135,10 @@ export class Verdict {
   /**
    * Is `hold` for a crowded show. It reads first, and if a seat is taken it is not applied, with the reason "taken".
    * It takes no ID, since a write that is resumed could see its own hold. After "unknown", call `hold` with the outcome's ID.
-   * @param {string[]} seats @param {string} token @param {number} ttlMs @returns {Promise<Outcome>}
+   * @param {Seats} seats @param {string} token @param {number} ttlMs @returns {Promise<Outcome>}
    */
   async tryHold(seats, token, ttlMs) {
+    seats = each(seats);
     const reason = await this.#proxy.ask("EXISTS", ...seats).then((taken) => taken && "taken", (e) => {
       if (e instanceof Unavailable) return "not-ready";
       throw e;
@@ -148,51 +149,54 @@ export class Verdict {
   /**
    * Takes so many adjacent free seats, in the first of `rows` that has them. The result is their keys.
    * The row "A:1-24" is the keys from prefix + "A:1" to prefix + "A:24". The prefix has a whole {tag}.
-   * @param {string} prefix @param {string[]} rows @param {string} token @param {number} seats @param {number} ttlMs @param {WriteOptions} [options]
+   * @param {string} prefix @param {Seats} rows @param {string} token @param {number} seats @param {number} ttlMs @param {WriteOptions} [options]
    */
   holdBest(prefix, rows, token, seats, ttlMs, options) {
-    return this.write(["HOLDBEST", prefix, token, seats, "PX", ttlMs, ...rows], options);
+    return this.write(["HOLDBEST", prefix, token, seats, "PX", ttlMs, ...each(rows)], options);
   }
 
   /**
    * Returns a bit for each seat of those rows, the highest of each byte first. It is 1 if the seat is taken.
-   * @param {string} prefix @param {string[]} rows @returns {Promise<Uint8Array>}
+   * @param {string} prefix @param {Seats} rows @returns {Promise<Uint8Array>}
    */
   seatMap(prefix, rows) {
-    return this.#proxy.ask("SEATMAP", prefix, ...rows);
+    return this.#proxy.ask("SEATMAP", prefix, ...each(rows));
   }
 
   /**
    * Counts the free seats of those rows.
-   * @param {string} prefix @param {string[]} rows @returns {Promise<number>}
+   * @param {string} prefix @param {Seats} rows @returns {Promise<number>}
    */
   seatsLeft(prefix, rows) {
-    return this.#proxy.ask("SEATSLEFT", prefix, ...rows);
+    return this.#proxy.ask("SEATSLEFT", prefix, ...each(rows));
   }
 
   /**
    * Gives seats of one tag a new time to live, if `token` holds them all.
-   * @param {string[]} seats @param {string} token @param {number} ttlMs @param {WriteOptions} [options]
+   * @param {Seats} seats @param {string} token @param {number} ttlMs @param {WriteOptions} [options]
    */
   async extend(seats, token, ttlMs, options) {
     if (ttlMs <= 0) throw new Refused("a time to live must be above 0"); // PEXPIRE would free them
+    seats = each(seats);
     return this.#call(ifHeld(seats, token, "PEXPIRE", ttlMs), ifHeld(seats, token, "SET", token, "PX", ttlMs), options);
   }
 
   /**
    * Gives seats of one tag the value `sold` for good, if `token` holds them all.
-   * @param {string[]} seats @param {string} token @param {string} sold @param {WriteOptions} [options]
+   * @param {Seats} seats @param {string} token @param {string} sold @param {WriteOptions} [options]
    */
   confirm(seats, token, sold, options) {
+    seats = each(seats);
     const forAny = ifHeld(seats, token, "SET", sold);
     return this.#call(seats.length === 1 ? ["SET", seats[0], sold, "IFEQ", token] : forAny, forAny, options);
   }
 
   /**
    * Frees seats of one tag, if `token` holds them all.
-   * @param {string[]} seats @param {string} token @param {WriteOptions} [options]
+   * @param {Seats} seats @param {string} token @param {WriteOptions} [options]
    */
   release(seats, token, options) {
+    seats = each(seats);
     const forAny = ifHeld(seats, token, "DEL");
     return this.#call(seats.length === 1 ? ["DELIFEQ", seats[0], token] : forAny, forAny, options);
   }
@@ -317,10 +321,11 @@ export class Verdict {
   /**
    * Sells seats and pools' units of any tags, all or none. `cart` is the token of their holds, and serves one purchase.
    * Any gateway may repeat the call at any time, and should after "pending". `data` is the seller's own, of up to 16 KiB.
-   * @param {string} cart @param {string[]} seats @param {Record<string, number>} units @param {{data?: string}} options
+   * @param {string} cart @param {Seats} seats @param {Record<string, number> | Map<string, number>} units @param {{data?: string}} options
    */
   confirmCart(cart, seats, units = {}, { data = "" } = {}) {
-    return this.#beginCart("CONFIRM", cart, ["DATA", data, ...seats.flatMap((seat) => [seat, "seat"]), ...Object.entries(units).flat()]);
+    const pools = Symbol.iterator in units ? [...units] : Object.entries(units);
+    return this.#beginCart("CONFIRM", cart, ["DATA", data, ...each(seats).flatMap((seat) => [seat, "seat"]), ...pools.flat()]);
   }
 
   /**
@@ -372,13 +377,18 @@ export class Verdict {
   async #awaitCart(cart, deadline) {
     for (;;) {
       const state = await this.#proxy.askUntil(deadline, "CART", ["WAIT", cart, this.#blockMs]).catch((e) => {
-        if (e instanceof Unavailable) return null;
+        if (e instanceof Unavailable || e.message.startsWith("TORN")) return null;
         throw e;
       });
       if (state === null) return "pending";
       if (state !== "pending" || performance.now() >= deadline) return state;
     }
   }
+}
+
+/** @param {Seats} seats */
+function each(seats) {
+  return typeof seats === "string" ? [seats] : [...seats];
 }
 
 /** @param {string[]} seats @param {string} token @param {string} verb @param {(string | number)[]} args */
@@ -394,22 +404,4 @@ function resendable(write) {
   const option = String(write[0]).toUpperCase();
   if (option === "SINCE") return [...write.slice(0, 2), ...resendable(write.slice(2))];
   return option === "FAILFAST" ? resendable(write.slice(1)) : write;
-}
-
-/**
- * Tells whether a write's condition held. Most say null or 0 if it did not, but a few give the old value.
- * @param {(string | number)[]} write @param {any} result @returns {boolean}
- */
-function won(write, result) {
-  const name = String(write[0]).toUpperCase();
-  if (name === "SINCE") return won(write.slice(2), result);
-  if (name === "INCREX") return String(result[1]) !== "0";
-  let held = true, givesOld = name === "GETSET";
-  for (let i = 3; name === "SET" && i < write.length; i++) {
-    const option = String(write[i]).toUpperCase();
-    if (option === "GET") givesOld = true;
-    else if (option === "NX" || option === "XX") held = (result === null) === (option === "NX");
-    else if (option === "IFEQ" || option === "IFNE") held = (result === String(decode(write[++i]))) === (option === "IFEQ");
-  }
-  return givesOld ? held : result !== null && result !== 0;
 }

@@ -22,6 +22,8 @@ export class Unexecuted extends Unavailable {}
 const SLOTS = 16384, RANGES = 64;
 const CART_LISTS = 16; // the tags of the carts' records
 const MAY_BLOCK = new Set("CHANGES XREAD XREADGROUP BLPOP BRPOP BLMPOP BLMOVE BRPOPLPUSH BZPOPMIN BZPOPMAX BZMPOP".split(" "));
+const LONGEST_WAIT_MS = 5000; // for which the server lets a write with an ID block
+const FOREVER_MS = 2 ** 30;
 
 export class Connections {
   /** @type {Redis[]} those of the slots, and then those of CART WAIT and CHANGES, which block */
@@ -30,6 +32,8 @@ export class Connections {
   #groups;
   /** @type {Set<number>} */
   #blocked = new Set();
+  /** @type {WeakSet<Redis>} those whose verdicts say who won */
+  #greeted = new WeakSet();
   #closed = false;
   #connect;
   #timeoutMs;
@@ -68,12 +72,13 @@ export class Connections {
     const writes = name === "REQ" || name === "CANCEL", passing = writes ? /^(NOTREADY|REFUSED)/ : /^(NOTREADY|REFUSED|OOM|COPYREFUSED|UNKNOWN)/;
     const words = args.map(encode).filter((word) => word !== null && word !== undefined);
     if (words.length < args.length) throw new Refused("an argument is missing, or has half of a surrogate pair");
+    const command = innerOf([name, ...args]), waitMs = waitOf(command);
     for (let first = true, unexecuted = writes; ; first = false) {
       if (this.#closed) throw new (first ? Refused : Unavailable)("the client is closed");
       let problem;
       try {
-        const place = await this.#placeFor([name, ...args]);
-        const reply = await this.#send(place, name, words);
+        const place = await this.#placeFor(command);
+        const reply = await this.#send(place, name, words, waitMs);
         if (!writes || settles(reply)) return reply;
         problem = String(reply[5] ?? reply[1]);
       } catch (e) {
@@ -87,14 +92,14 @@ export class Connections {
         }
       }
       unexecuted &&= problem.startsWith("NOTREADY");
-      if (performance.now() >= deadline) throw new (unexecuted ? Unexecuted : Unavailable)(problem);
+      if (performance.now() >= deadline + waitMs) throw new (unexecuted ? Unexecuted : Unavailable)(problem);
       await sleep(Math.random() * 100);
     }
   }
 
   /** @param {(string | number)[]} words */
   #placeFor(words) {
-    const [name, verb, cart] = words[0] === "REQ" || words[0] === "ONCE" ? words.slice(2) : words;
+    const [name, verb, cart] = words;
     if (MAY_BLOCK.has(String(name))) return this.#block();
     if (name !== "CART") return this.#placeOf(keyOf(words));
     const list = Buffer.from(String(cart)).reduce((sum, byte) => sum + byte, 0) % CART_LISTS;
@@ -113,14 +118,17 @@ export class Connections {
   }
 
   /** @param {number} place @param {string} name @param {(string | number | Buffer)[]} words @returns {Promise<any>} */
-  async #send(place, name, words) {
+  async #send(place, name, words, waitMs = 0) {
     if (this.#closed) throw new Error("the client is closed");
     if (this.#connections[place]?.status === "end") delete this.#connections[place];
     const connection = this.#connections[place] ??= this.#connect();
+    connection.options.commandTimeout = this.#timeoutMs + waitMs; // a command that may block has the connection to itself
+    if (!this.#greeted.has(connection)) {
+      this.#greeted.add(connection);
+      callInFrame(connection, "CLIENT", ["SETINFO", "WON", "yes"]).catch(() => this.#greeted.delete(connection));
+    }
     try {
-      const option = name === "CANCEL" && callInFrame(connection, "CLIENT", ["SETINFO", "WON", "yes"]); // the result alone may not tell who won
-      const answer = callInFrame(connection, name, words);
-      const reply = option ? (await Promise.all([option, answer]))[1] : await answer;
+      const reply = await callInFrame(connection, name, words);
       return name === "SEATMAP" ? reply : decode(reply); // bits are not text
     } catch (e) {
       const broken = /** @type {Error} */ (e).name !== "ReplyError";
@@ -150,12 +158,37 @@ export function slotOfKey(key) {
 }
 
 /**
+ * Returns a command without its prefixes, and with its name in upper case.
+ * @param {(string | number)[]} words @returns {(string | number)[]}
+ */
+function innerOf(words) {
+  const name = String(words[0]).toUpperCase();
+  return name === "REQ" || name === "ONCE" || name === "SINCE" ? innerOf(words.slice(2)) : [name, ...words.slice(1)];
+}
+
+/**
+ * Returns for how long a command may block, on top of the timeout. CHANGES stays within that.
+ * @param {(string | number)[]} words
+ */
+function waitOf(words) {
+  const name = String(words[0]);
+  if (!MAY_BLOCK.has(name) || name === "CHANGES") return 0;
+  if (!name.startsWith("XREAD")) return LONGEST_WAIT_MS;
+  for (let at = 1; at < words.length; at++) {
+    const option = String(words[at]).toUpperCase();
+    if (option === "STREAMS") break;
+    if (option === "GROUP") at += 2;
+    if (option === "BLOCK") return Math.min(Math.abs(Number(words[at + 1])) || FOREVER_MS, name === "XREAD" ? FOREVER_MS : LONGEST_WAIT_MS);
+  }
+  return 0;
+}
+
+/**
  * Returns a command's first key. It only chooses a connection, so a wrong guess does no harm.
  * @param {(string | number)[]} words @returns {string}
  */
 function keyOf(words) {
-  const name = String(words[0]).toUpperCase();
-  if (name === "REQ" || name === "ONCE" || name === "SINCE") return keyOf(words.slice(2));
+  const name = String(words[0]);
   if (name.startsWith("EVAL") || name === "SCANV" || name === "TXN" && /^then$/i.test(String(words[1]))) return String(words[3]);
   return String(words[name === "TXN" || name === "MSETEX" ? 2 : 1]);
 }

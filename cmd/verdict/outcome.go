@@ -1,6 +1,7 @@
 package main
 
 import (
+	"encoding/json"
 	"fmt"
 	"io"
 
@@ -75,11 +76,8 @@ func (r *remote) decide(cmd *cobra.Command, key string, ask func(*client.Client)
 func (r *remote) printOutcome(w io.Writer, key string, o client.Outcome) {
 	fmt.Fprintln(w, o)
 	if o.Status == client.Committed && o.Err == nil {
-		if result := resultOf(o); result != nil {
-			fmt.Fprintln(w, "result:", result)
-		} else {
-			fmt.Fprintln(w, "result: (nil), the condition did not hold")
-		}
+		fmt.Fprintln(w, "result:", textOfResult(resultOf(o.Reply())))
+		fmt.Fprintln(w, "won:", o.Won())
 	}
 	fmt.Fprintln(w, "id:", o.ID)
 	if o.Status == client.Open || o.Status == client.Unknown && o.Err != client.ErrExpired && o.Err != client.ErrIDReused {
@@ -91,7 +89,8 @@ type outcomeReport struct {
 	Outcome  string           `json:"outcome"`
 	ID       client.ID        `json:"id"`
 	Position *client.Position `json:"position,omitempty"`
-	Result   *any             `json:"result,omitempty"` // "OK", a number, "executed" for a transaction, or null if a condition failed
+	Result   *any             `json:"result,omitempty"` // its reply, or "executed" if that is lost
+	Won      *bool            `json:"won,omitempty"`
 	Reason   string           `json:"reason,omitempty"`
 	Term     uint64           `json:"term,omitempty"`
 	Error    string           `json:"error,omitempty"`
@@ -100,7 +99,7 @@ type outcomeReport struct {
 func reportOutcome(o client.Outcome) outcomeReport {
 	report := outcomeReport{Outcome: o.Status.String(), ID: o.ID, Reason: o.Reason.String(), Term: o.Term}
 	if o.Status == client.Committed {
-		report.Position, report.Result = &o.Position, new(resultOf(o))
+		report.Position, report.Result, report.Won = &o.Position, new(resultOf(o.Reply())), new(o.Won())
 	}
 	if o.Err != nil {
 		report.Error = o.Err.Error()
@@ -108,16 +107,38 @@ func reportOutcome(o client.Outcome) outcomeReport {
 	return report
 }
 
-func resultOf(o client.Outcome) any {
-	switch o.Result.Kind {
+func resultOf(reply client.Value) any {
+	switch reply.Kind {
 	case value.OK:
 		return "OK"
 	case value.Integer:
-		return o.Result.N
+		return reply.N
 	case value.Bytes, value.Status, value.Double:
-		return string(o.Reply().Body)
-	case value.Array, value.Map, value.Set, value.Missing:
+		return string(reply.Body)
+	case value.Array, value.Map, value.Set:
+		elements := []any{}
+		for e := range reply.Elements() {
+			if e.Failed() {
+				elements = append(elements, map[string]string{"error": e.Message()})
+			} else {
+				elements = append(elements, resultOf(e))
+			}
+		}
+		return elements
+	case value.Missing:
 		return "executed"
 	}
 	return nil
+}
+
+// textOfResult quotes the elements of an array, which may have spaces.
+func textOfResult(result any) string {
+	switch result.(type) {
+	case nil:
+		return "(nil)"
+	case []any:
+		text, _ := json.Marshal(result) // it has only what resultOf makes
+		return string(text)
+	}
+	return fmt.Sprint(result)
 }

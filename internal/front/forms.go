@@ -65,7 +65,8 @@ func appendVerdict(dst []byte, k *Call, r *request.Request) []byte {
 	switch o, p := r.Outcome, r.Outcome.Position; o.Status {
 	case outcome.Committed:
 		var won []int64
-		if o.Result.Misleads && k.TellsWon && !k.pipeline.EncodesResults {
+		// The Go client reads MINUS-ZERO and every kind of result, and takes the field itself to mean that the result misleads.
+		if (o.Result.Misleads || !k.MinusZero) && k.TellsWon && !k.pipeline.EncodesResults {
 			won = []int64{0}
 			if o.Result.Won() {
 				won[0] = 1

@@ -1,8 +1,7 @@
 export { once } from "./adapter.mjs";
 /**
  * The write is durable, and `result` is its reply. If that is an error, it is in `error`, and nothing changed.
- * `won` says that a write's conditions held. For most writes, that means a result other than null or 0.
- * For a counter, use `result`.
+ * `won` is the server's word that the write's conditions held. A script has won unless it returned null or 0, whatever it wrote.
  * @typedef {{status: "committed", id: string, won: boolean, result: unknown, error: string | null, position: Position}} Committed
  */
 /**
@@ -16,6 +15,7 @@ export { once } from "./adapter.mjs";
  */
 /** @typedef {Committed | NotApplied | Unknown} Outcome */
 /** @typedef {{group: number, term: number, index: number, offset: number}} Position */
+/** @typedef {string | string[]} Seats */
 /** @typedef {{id?: string}} WriteOptions */
 /** @typedef {"sold" | "void" | "refunded" | "pending"} CartState */
 /** @typedef {{kind: "set" | "del" | "expired", key: string, value: string | null, version: number}} Change */
@@ -59,46 +59,46 @@ export class Verdict {
     ttlMs(key: string): Promise<number>;
     /**
      * Takes seats of one tag, if all are free.
-     * @param {string[]} seats @param {string} token @param {number} ttlMs @param {WriteOptions} [options]
+     * @param {Seats} seats @param {string} token @param {number} ttlMs @param {WriteOptions} [options]
      */
-    hold(seats: string[], token: string, ttlMs: number, options?: WriteOptions): Promise<Outcome>;
+    hold(seats: Seats, token: string, ttlMs: number, options?: WriteOptions): Promise<Outcome>;
     /**
      * Is `hold` for a crowded show. It reads first, and if a seat is taken it is not applied, with the reason "taken".
      * It takes no ID, since a write that is resumed could see its own hold. After "unknown", call `hold` with the outcome's ID.
-     * @param {string[]} seats @param {string} token @param {number} ttlMs @returns {Promise<Outcome>}
+     * @param {Seats} seats @param {string} token @param {number} ttlMs @returns {Promise<Outcome>}
      */
-    tryHold(seats: string[], token: string, ttlMs: number): Promise<Outcome>;
+    tryHold(seats: Seats, token: string, ttlMs: number): Promise<Outcome>;
     /**
      * Takes so many adjacent free seats, in the first of `rows` that has them. The result is their keys.
      * The row "A:1-24" is the keys from prefix + "A:1" to prefix + "A:24". The prefix has a whole {tag}.
-     * @param {string} prefix @param {string[]} rows @param {string} token @param {number} seats @param {number} ttlMs @param {WriteOptions} [options]
+     * @param {string} prefix @param {Seats} rows @param {string} token @param {number} seats @param {number} ttlMs @param {WriteOptions} [options]
      */
-    holdBest(prefix: string, rows: string[], token: string, seats: number, ttlMs: number, options?: WriteOptions): Promise<Outcome>;
+    holdBest(prefix: string, rows: Seats, token: string, seats: number, ttlMs: number, options?: WriteOptions): Promise<Outcome>;
     /**
      * Returns a bit for each seat of those rows, the highest of each byte first. It is 1 if the seat is taken.
-     * @param {string} prefix @param {string[]} rows @returns {Promise<Uint8Array>}
+     * @param {string} prefix @param {Seats} rows @returns {Promise<Uint8Array>}
      */
-    seatMap(prefix: string, rows: string[]): Promise<Uint8Array>;
+    seatMap(prefix: string, rows: Seats): Promise<Uint8Array>;
     /**
      * Counts the free seats of those rows.
-     * @param {string} prefix @param {string[]} rows @returns {Promise<number>}
+     * @param {string} prefix @param {Seats} rows @returns {Promise<number>}
      */
-    seatsLeft(prefix: string, rows: string[]): Promise<number>;
+    seatsLeft(prefix: string, rows: Seats): Promise<number>;
     /**
      * Gives seats of one tag a new time to live, if `token` holds them all.
-     * @param {string[]} seats @param {string} token @param {number} ttlMs @param {WriteOptions} [options]
+     * @param {Seats} seats @param {string} token @param {number} ttlMs @param {WriteOptions} [options]
      */
-    extend(seats: string[], token: string, ttlMs: number, options?: WriteOptions): Promise<Outcome>;
+    extend(seats: Seats, token: string, ttlMs: number, options?: WriteOptions): Promise<Outcome>;
     /**
      * Gives seats of one tag the value `sold` for good, if `token` holds them all.
-     * @param {string[]} seats @param {string} token @param {string} sold @param {WriteOptions} [options]
+     * @param {Seats} seats @param {string} token @param {string} sold @param {WriteOptions} [options]
      */
-    confirm(seats: string[], token: string, sold: string, options?: WriteOptions): Promise<Outcome>;
+    confirm(seats: Seats, token: string, sold: string, options?: WriteOptions): Promise<Outcome>;
     /**
      * Frees seats of one tag, if `token` holds them all.
-     * @param {string[]} seats @param {string} token @param {WriteOptions} [options]
+     * @param {Seats} seats @param {string} token @param {WriteOptions} [options]
      */
-    release(seats: string[], token: string, options?: WriteOptions): Promise<Outcome>;
+    release(seats: Seats, token: string, options?: WriteOptions): Promise<Outcome>;
     /**
      * Creates a pool, or changes its limit.
      * @param {string} pool @param {number} limit @param {WriteOptions} [options]
@@ -150,9 +150,9 @@ export class Verdict {
     /**
      * Sells seats and pools' units of any tags, all or none. `cart` is the token of their holds, and serves one purchase.
      * Any gateway may repeat the call at any time, and should after "pending". `data` is the seller's own, of up to 16 KiB.
-     * @param {string} cart @param {string[]} seats @param {Record<string, number>} units @param {{data?: string}} options
+     * @param {string} cart @param {Seats} seats @param {Record<string, number> | Map<string, number>} units @param {{data?: string}} options
      */
-    confirmCart(cart: string, seats: string[], units?: Record<string, number>, { data }?: {
+    confirmCart(cart: string, seats: Seats, units?: Record<string, number> | Map<string, number>, { data }?: {
         data?: string;
     }): Promise<CartState>;
     /**
@@ -179,8 +179,7 @@ export class Verdict {
 }
 /**
  * The write is durable, and `result` is its reply. If that is an error, it is in `error`, and nothing changed.
- * `won` says that a write's conditions held. For most writes, that means a result other than null or 0.
- * For a counter, use `result`.
+ * `won` is the server's word that the write's conditions held. A script has won unless it returned null or 0, whatever it wrote.
  */
 export type Committed = {
     status: "committed";
@@ -216,6 +215,7 @@ export type Position = {
     index: number;
     offset: number;
 };
+export type Seats = string | string[];
 export type WriteOptions = {
     id?: string;
 };

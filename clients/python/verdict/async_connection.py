@@ -34,9 +34,10 @@ class _Connection:
     def is_idle(self) -> bool:
         return not self._waiting
 
-    def send(self, command: bytes) -> Reply:
+    def send(self, command: bytes, wait: float = 0) -> Reply:
+        """A command that may block for `wait` seconds must have the connection to itself."""
         reply = self._loop.create_future()
-        self._waiting.append((reply, self._loop.time() + self._timeout))
+        self._waiting.append((reply, self._loop.time() + self._timeout + wait))
         if not self._unsent and self._writer:
             self._loop.call_soon(self._flush)
         self._unsent.append(command)
@@ -60,7 +61,7 @@ class _Connection:
         if self._waiting and self._waiting[0][1] <= self._loop.time():
             self._stop(Lost("timed out"))
         elif self._waiting:
-            self._alarm = self._loop.call_at(self._waiting[0][1], self._watch)
+            self._alarm = self._loop.call_at(min(self._waiting[0][1], self._loop.time() + self._timeout), self._watch)  # the next may block less
 
     async def _serve(self, opened: Any) -> None:
         try:
@@ -129,7 +130,7 @@ class AsyncConnections:
             place = -1
             while place in self._places and not self._places[place].is_idle():
                 place -= 1
-        return await self._at(place).send(request[1])
+        return await self._at(place).send(*request[1:])
 
     def _at(self, place: int) -> _Connection:
         connection = self._places.get(place)

@@ -9,10 +9,11 @@ from collections.abc import Generator
 from typing import Any, TypeVar
 
 from .model import Committed, NotApplied, Outcome, Position, Refused, Trimmed, Unavailable, Unknown, new_id
+from .places import wait_of
 from .wire import Codec, Command, ErrorReply, Lost
 
 T = TypeVar("T")
-Request = tuple[Command, bytes]  # a command, and the same as it is sent
+Request = tuple[Command, bytes, float]  # a command, the same as it is sent, and the seconds for which it may block
 Steps = Generator[Request | float, Any, T]  # a request is answered with its reply or with Lost; a number is seconds to pause
 
 _PASSING_FOR_WRITES = ("NOTREADY", "REFUSED")
@@ -33,7 +34,8 @@ class Attempts:
 
     def ask(self, command: Command, deadline: float | None = None) -> Steps[Any]:
         """Sends a command that is safe to repeat, until it is answered or the time is up."""
-        deadline, first, request = deadline or self.deadline(), True, (command, self._pack(command))
+        wait = wait_of(command)
+        deadline, first, request = (deadline or self.deadline()) + wait, True, (command, self._pack(command), wait)
         writes = unexecuted = command[0] in ("REQ", "CANCEL")
         while True:
             reply = yield request
@@ -65,11 +67,12 @@ class Attempts:
             return NotApplied(id, "not-ready") if fresh and isinstance(e, _Unexecuted) else Unknown(id, str(e))
         if verdict[0] == "not-applied":
             return NotApplied(id, verdict[1])
+        if len(verdict) < 7:
+            return Unknown(id, "the proxy is too old to say who won; upgrade it")
         position, result = Position(*verdict[1:5]), verdict[5]
         if isinstance(result, ErrorReply):
             return Committed(id, position, None, str(result), False)
-        # Every connection has the option WON, which adds a field if the result would mislead.
-        return Committed(id, position, result, None, verdict[6] == 1 if len(verdict) > 6 else result not in (None, 0))
+        return Committed(id, position, result, None, verdict[6] == 1)
 
     def write(self, command: Command, id: str | None) -> Steps[Outcome]:
         deadline = self.deadline()

@@ -271,11 +271,14 @@ class Calls:
 
     def _await_cart(self, cart: str, deadline: float | None) -> Steps[CartState]:
         deadline = deadline or self._proxy.deadline()
-        with suppress(Unavailable):
+        try:
             while True:
                 state: CartState = yield from self._proxy.ask(("CART", "WAIT", cart, self._block_ms), deadline)
                 if state != "pending" or time.monotonic() >= deadline:
                     return state
+        except (Unavailable, Refused) as e:
+            if isinstance(e, Refused) and not str(e).startswith("TORN"):
+                raise
         return "pending"
 
 

@@ -53,7 +53,7 @@ class Verdict(Calls):
             except StopIteration as end:
                 return end.value
             if isinstance(step, tuple):
-                [[reply]] = self._connections.exchange([[step[1]]])
+                [[reply]] = self._connections.exchange([[step[1]]], step[2])
             else:
                 time.sleep(step)
 
@@ -66,11 +66,12 @@ class Verdict(Calls):
                 return
             self._groups = count_groups(topology)
         places = defaultdict(list)
-        for i, (command, _) in requests.items():
+        for i, (command, _, _) in requests.items():
             place = place_of(command, self._groups, self._codec)
             places[-1 - i if place is None else place].append(i)
         frames = ([requests[i][1] for i in numbers] for numbers in places.values())
-        for numbers, replies in zip(places.values(), self._connections.exchange(frames)):
+        wait = max((request[2] for request in requests.values()), default=0)
+        for numbers, replies in zip(places.values(), self._connections.exchange(frames, wait)):
             yield from zip(numbers, replies)
 
 

@@ -72,8 +72,8 @@ class Connections:
             connection.close()
         return _Connection(self._settings, self.codec.encoding)
 
-    def exchange(self, frames: Iterable[list[bytes]]) -> list[list[Any]]:
-        """Sends each list of commands on a connection of its own, and then returns the replies of each."""
+    def exchange(self, frames: Iterable[list[bytes]], wait: float = 0) -> list[list[Any]]:
+        """Sends each list of commands on a connection of its own, and then returns the replies of each. They may block for `wait`."""
         deadline = time.monotonic() + self._timeout
         replies: list[list[Any]] = []
         busy: dict[int, _Connection] = {}
@@ -89,7 +89,7 @@ class Connections:
                         busy.pop(i).close()
             for i in list(busy):
                 try:
-                    replies[i] = busy[i].receive(max(deadline - time.monotonic(), self._timeout / 100))
+                    replies[i] = busy[i].receive(max(deadline + wait - time.monotonic(), self._timeout / 100))
                     self._idle.append(busy.pop(i))
                 except FAILURES as e:
                     replies[i] = [reply_for(e)] * len(replies[i])

@@ -34,8 +34,7 @@ class _Outcome:
 class Committed(_Outcome):
     """The write is durable, and `result` is its reply. If that is an error, it is in `error`, and nothing changed.
 
-    `won` says that a write's conditions held. For most writes, that means a result other than None or 0.
-    For a counter, use `result`.
+    `won` is the server's word that the write's conditions held. A script has won unless it returned null or 0, whatever it wrote.
     """
 
     position: Position

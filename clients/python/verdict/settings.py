@@ -7,7 +7,7 @@ from redis.backoff import NoBackoff
 
 from .wire import ErrorReply, Lost
 
-GREETING = ("CLIENT", "SETINFO", "WON", "yes")  # a result alone may not tell who won
+GREETING = ("CLIENT", "SETINFO", "WON", "yes")  # so that each verdict says who won
 FAILURES = (OSError, redis.RedisError)
 
 

@@ -14,7 +14,7 @@ Command = tuple[Word, ...]
 
 
 # The start of most verdicts, up to the result. It is read in one step, and not in six.
-_COMMITTED = re.compile(rb"\*6\r\n\+committed\r\n:(\d+)\r\n:(\d+)\r\n:(\d+)\r\n:(\d+)\r\n")
+_COMMITTED = re.compile(rb"\*7\r\n\+committed\r\n:(\d+)\r\n:(\d+)\r\n:(\d+)\r\n:(\d+)\r\n")
 
 
 class ErrorReply(redis.ResponseError):
@@ -67,7 +67,7 @@ class _Parser:
         value: Any
         while True:
             if not arrays and (start := _COMMITTED.match(buffer, at)):
-                arrays.append((["committed", *map(int, start.groups())], 6))
+                arrays.append((["committed", *map(int, start.groups())], 7))
                 at = start.end()
             if (end := buffer.find(b"\r\n", at)) < 0:
                 break

@@ -56,6 +56,7 @@ final class Driver {
             case "unreserve" -> by.unreserve(w[2], w[3]);
             case "refund" -> by.refund(w[2], Long.parseLong(w[3]));
             case "write" -> by.write(from(w, 2));
+            case "wins" -> by.write(from(w, 2)).thenApply(o -> ((Outcome.Committed) o).won());
             case "incr" -> by.write("INCRBY", w[2], 1);
             case "cancel" -> v.cancel(w[2], w[1]);
             case "get" -> v.get(from(w, 1));

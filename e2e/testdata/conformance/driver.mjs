@@ -14,7 +14,7 @@ async function follow(prefix) {
 const calls = {
   id: newId,
   hold: (id, token, ms, ...seats) => v.hold(seats, token, +ms, { id }),
-  holds: (token, ...seats) => Promise.all(seats.map((seat) => v.hold([seat], token, 600_000))).then((all) => all.map((o) => describe(o)[0]).join("")),
+  holds: (token, ...seats) => Promise.all(seats.map((seat) => v.hold(seat, token, 600_000))).then((all) => all.map((o) => describe(o)[0]).join("")),
   get: (...keys) => v.get(...keys).then((values) => values.map(String).join(" ")),
   ttl: (key) => v.ttlMs(key).then(String),
   read: (...command) => v.read(command).then(String),
@@ -25,21 +25,22 @@ const calls = {
   best: (id, token, n, ms, prefix, ...rows) => v.holdBest(prefix, rows, token, +n, +ms, { id }).then((o) => (o.won ? o.result.join(" ") : o)),
   bits: (prefix, ...rows) => v.seatMap(prefix, rows).then((bits) => bits.toString("hex")),
   left: (prefix, ...rows) => v.seatsLeft(prefix, rows).then(String),
-  extend: (id, token, ms, seat) => v.extend([seat], token, +ms, { id }),
-  confirm: (id, token, sold, seat) => v.confirm([seat], token, sold, { id }),
-  release: (id, token, seat) => v.release([seat], token, { id }),
+  extend: (id, token, ms, seat) => v.extend(seat, token, +ms, { id }),
+  confirm: (id, token, sold, seat) => v.confirm(seat, token, sold, { id }),
+  release: (id, token, seat) => v.release(seat, token, { id }),
   limit: (id, pool, n) => v.setPoolLimit(pool, +n, { id }),
   reserve: (id, pool, token, n, ms, limit) => v.reserve(pool, token, +n, +ms, { id, limit: +limit }),
   claim: (id, pool, token) => v.claim(pool, token, { id }),
   unreserve: (id, pool, token) => v.unreserve(pool, token, { id }),
   refund: (id, pool, n) => v.refund(pool, +n, { id }),
   write: (id, ...command) => v.write(command, { id }),
+  wins: (id, ...command) => v.write(command, { id }).then((o) => String(o.won)),
   incr: (id, key) => v.write(["INCRBY", key, 1], { id }),
   cancel: (id, key) => v.cancel(key, id),
   pool: (pool) => v.pool(pool).then((p) => `${p.limit} ${p.sold} ${p.held}`),
   cart: (name, ...items) => {
     const units = items.map((item) => item.split("=")).filter(([, n]) => n).map(([pool, n]) => [pool, +n]);
-    return v.confirmCart(name, items.filter((item) => !item.includes("=")), Object.fromEntries(units));
+    return v.confirmCart(name, items.filter((item) => !item.includes("=")), units.length % 2 ? new Map(units) : Object.fromEntries(units));
   },
   fail: (key, code) => v.write(["EVAL", "return {err=ARGV[1] .. ' to row B'}", 1, key, code]).then((o) => o.error),
   "refund-cart": (name) => v.refundCart(name),

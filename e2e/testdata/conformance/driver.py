@@ -129,6 +129,8 @@ def call(words):
             return v.refund(pool, int(n), id=id)
         case ["write", id, *command]:
             return v.write(*command, id=id)
+        case ["wins", id, *command]:
+            return str(v.write(*command, id=id).won).lower()
         case ["incr", id, key]:
             return v.write("INCRBY", key, 1, id=id)
         case ["cancel", id, key]:

@@ -59,8 +59,7 @@ func decodeAnswer(r *resp.Reply) (a answer, err error) {
 	return a, nil
 }
 
-// errorAnswer sorts an error reply. One that is not known to be the command's own
-// fault is taken to be the node's, and proves nothing.
+// errorAnswer sorts an error reply. One that is due to the node proves nothing.
 func errorAnswer(e ServerError) answer {
 	a := answer{err: e}
 	if e.rejects() {

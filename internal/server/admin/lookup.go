@@ -33,7 +33,7 @@ func findings(answers []Answer) (found []finding) {
 	for _, a := range answers {
 		switch o, group := a.Outcome, placement.GroupName(a.Group); {
 		case o.Status == outcome.Committed:
-			add(o.Status, "At %v. Result: %s.", o.Position, describe(o.Result))
+			add(o.Status, "At %v. Result: %s. Won: %t.", o.Position, describe(o.Result), o.Result.Won())
 		case o.Status == outcome.NotApplied && o.Reason >= outcome.Cancelled:
 			add(o.Status, "The ID is void in %s (%v): no attempt under it has taken effect there, or ever will.", group, o.Reason)
 		case o.Status == outcome.Expired:
@@ -60,12 +60,10 @@ func describe(r value.Head) string {
 	switch r.Kind {
 	case value.OK:
 		return "OK"
-	case value.Nil:
-		return "nil, because its condition did not hold"
+	case value.Nil, value.NilArray:
+		return "nil"
 	case value.Integer:
 		return fmt.Sprint(r.N)
-	case value.NilArray:
-		return "nil, because a watched key had changed"
 	case value.Array, value.OldArray, value.Bytes, value.Status, value.Map, value.Set, value.Pairs, value.Double, value.Keyed:
 		return "it was executed, and FATE shows its reply"
 	}

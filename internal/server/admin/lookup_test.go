@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/tallyhoe/verdict/internal/model/outcome"
+	"github.com/tallyhoe/verdict/internal/model/value"
 )
 
 func TestALookupClaimsNoMoreThanIsCertain(t *testing.T) {
@@ -29,6 +30,19 @@ func TestALookupClaimsNoMoreThanIsCertain(t *testing.T) {
 		}
 		if strings.Join(got, " ") != c.want {
 			t.Errorf("%+v: got %v, want %s", c.answers, got, c.want)
+		}
+	}
+}
+
+func TestALookupGoesByWhoWonAndGivesNoReason(t *testing.T) {
+	for want, result := range map[string]value.Head{
+		"Result: nil. Won: true.":  {Kind: value.Nil, Misleads: true},
+		"Result: nil. Won: false.": {Kind: value.NilArray},
+		"its reply. Won: false.":   {Kind: value.Bytes, N: 3, Misleads: true},
+	} {
+		found := findings([]Answer{{Outcome: outcome.Outcome{Status: outcome.Committed, Result: result}}})
+		if !strings.HasSuffix(found[0].Detail, want) {
+			t.Errorf("got %q, want %q", found[0].Detail, want)
 		}
 	}
 }

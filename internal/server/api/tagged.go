@@ -25,7 +25,7 @@ var tagTable = []*spec{
 // The commands that are allowed, besides those and the rows of package syntax.
 var (
 	withFixedKeys = strings.Fields("watch fate cancel locate")
-	withoutKeys   = strings.Fields("req once multi exec discard unwatch script auth hello ping echo quit reset select readonly readwrite info time client slowlog config cluster command " +
+	withoutKeys   = strings.Fields("req once multi exec discard unwatch script auth hello ping echo quit reset select readonly readwrite info time client slowlog config cluster command topology " +
 		"subscribe psubscribe ssubscribe unsubscribe punsubscribe sunsubscribe pubsub")
 )
 

@@ -51,12 +51,11 @@ record Attempts(Connections connections, long timeoutNanos) {
 
     private static Outcome outcomeOf(String id, List<?> verdict) {
         if (verdict.get(0).equals("not-applied")) return new Outcome.NotApplied(id, (String) verdict.get(1));
+        if (verdict.size() < 7) return new Outcome.Unknown(id, "the proxy is too old to say who won; upgrade it");
         var position = new Outcome.Position((Long) verdict.get(1), (Long) verdict.get(2), (Long) verdict.get(3), (Long) verdict.get(4));
         Object result = verdict.get(5);
         if (result instanceof ErrorReply error) return new Outcome.Committed(id, position, null, error.text(), false);
-        // Every connection has the option WON, which adds a field if the result would mislead.
-        boolean won = verdict.size() > 6 ? verdict.get(6).equals(1L) : result != null && !result.equals(0L);
-        return new Outcome.Committed(id, position, result, null, won);
+        return new Outcome.Committed(id, position, result, null, verdict.get(6).equals(1L));
     }
 
     /** One command's attempts, which follow each other. */
@@ -69,7 +68,7 @@ record Attempts(Connections connections, long timeoutNanos) {
 
         Question(Command command, long deadline, boolean writes) {
             this.command = command;
-            this.deadline = deadline;
+            this.deadline = deadline + command.waitNanos();
             this.writes = writes;
         }
 

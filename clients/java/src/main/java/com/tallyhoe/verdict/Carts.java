@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /** Begins a cart or its refund, and waits for the cluster to finish it. */
 record Carts(Attempts proxy, long blockMs) {
@@ -14,18 +15,22 @@ record Carts(Attempts proxy, long blockMs) {
             if (!(outcome instanceof Outcome.Committed begun)) return completedFuture(CartState.PENDING);
             if (begun.error() != null && begun.error().startsWith("BADCART")) throw new RefusedException(begun.error());
             if (begun.error() != null) return completedFuture(CartState.PENDING);
-            return pendingAfter(RefusedException.class, await(cart, deadline)); // which would say that the call changed nothing
+            return pendingAfter(RefusedException.class::isInstance, await(cart, deadline)); // which would say that the call changed nothing
         });
     }
 
     CompletableFuture<CartState> await(String cart, long deadline) {
-        return pendingAfter(UnavailableException.class, proxy.ask(new Command("CART", "WAIT", cart, blockMs), deadline).thenCompose(reply -> {
+        return pendingAfter(Carts::leavesPending, proxy.ask(new Command("CART", "WAIT", cart, blockMs), deadline).thenCompose(reply -> {
             var state = CartState.valueOf(((String) reply).toUpperCase(Locale.ROOT));
             return state == CartState.PENDING && !Attempts.hasPassed(deadline) ? await(cart, deadline) : completedFuture(state);
         }));
     }
 
-    private static CompletableFuture<CartState> pendingAfter(Class<?> kind, CompletableFuture<CartState> state) {
-        return state.exceptionallyCompose(e -> kind.isInstance(Attempts.cause(e)) ? completedFuture(CartState.PENDING) : failedFuture(e));
+    private static boolean leavesPending(Throwable e) {
+        return e instanceof UnavailableException || e instanceof RefusedException && e.getMessage().startsWith("TORN");
+    }
+
+    private static CompletableFuture<CartState> pendingAfter(Predicate<Throwable> kind, CompletableFuture<CartState> state) {
+        return state.exceptionallyCompose(e -> kind.test(Attempts.cause(e)) ? completedFuture(CartState.PENDING) : failedFuture(e));
     }
 }

@@ -7,9 +7,15 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
 
 /** A command's words. It keeps nothing that its caller can change. */
 final class Command {
+    private static final Set<String> POPS = Set.of("BLPOP", "BRPOP", "BLMPOP", "BLMOVE", "BRPOPLPUSH", "BZPOPMIN", "BZPOPMAX", "BZMPOP");
+    private static final long LONGEST_WAIT_MS = 5000; // for which the server lets a write with an ID block
+    private static final long FOREVER_MS = 1L << 30;
+
     private final List<byte[]> words = new ArrayList<>();
 
     /** A collection among the parts stands for its elements. */
@@ -33,6 +39,29 @@ final class Command {
     /** Returns a word in upper case. */
     String name(int at) {
         return new String(word(at), ISO_8859_1).toUpperCase(Locale.ROOT);
+    }
+
+    /** Returns where the command begins behind its prefixes. */
+    int start() {
+        int at = 0;
+        while (List.of("REQ", "ONCE", "SINCE").contains(name(at))) at += 2;
+        return at;
+    }
+
+    /** Returns for how long it may block, on top of the timeout. CHANGES stays within that. */
+    long waitNanos() {
+        int at = start();
+        String name = name(at);
+        if (POPS.contains(name)) return TimeUnit.MILLISECONDS.toNanos(LONGEST_WAIT_MS);
+        while (name.startsWith("XREAD") && ++at < words.size() && !name(at).equals("STREAMS")) {
+            if (name(at).equals("GROUP")) {
+                at += 2;
+            } else if (name(at).equals("BLOCK") && name(at + 1).matches("[0-9]{1,18}")) {
+                long ms = Long.parseLong(name(at + 1)), longest = name.equals("XREAD") ? FOREVER_MS : LONGEST_WAIT_MS;
+                return TimeUnit.MILLISECONDS.toNanos(ms == 0 ? longest : Math.min(ms, longest));
+            }
+        }
+        return 0;
     }
 
     /** Drops FAILFAST, with which a resend could be called not applied though an earlier attempt has committed. */

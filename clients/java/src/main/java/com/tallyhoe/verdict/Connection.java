@@ -46,10 +46,10 @@ final class Connection {
         this.endpoint = endpoint;
     }
 
-    /** Returns the future reply, or null if the connection has ended. */
-    synchronized CompletableFuture<Object> send(byte[] command) {
+    /** Returns the future reply, or null if the connection has ended. A command that may block must have it to itself. */
+    synchronized CompletableFuture<Object> send(byte[] command, long waitNanos) {
         if (ended) return null;
-        var call = new Call(command, System.nanoTime() + timeoutNanos, new CompletableFuture<>());
+        var call = new Call(command, System.nanoTime() + timeoutNanos + waitNanos, new CompletableFuture<>());
         if (frames == 0 && unsent.isEmpty()) Threads.start("verdict-reader", () -> guard(this::read));
         unsent.add(call);
         notifyAll();
@@ -85,7 +85,7 @@ final class Connection {
             if (!watched) return;
             long left = oldest.deadline - System.nanoTime();
             if (left > 0) {
-                Threads.after(left).execute(this::watch);
+                Threads.after(Math.min(left, timeoutNanos)).execute(this::watch); // the next may block less
                 return;
             }
         }

@@ -31,7 +31,7 @@ final class Connections {
 
     /** Makes one attempt. Its result is the reply, or Lost. */
     CompletableFuture<Object> send(Command command) {
-        if (places != null) return sendAt(places.of(command), command.pack());
+        if (places != null) return sendAt(places.of(command), command.pack(), command.waitNanos());
         return topology().thenCompose(reply -> {
             if (!(reply instanceof String text)) return CompletableFuture.completedFuture(reply);
             if (places == null) places = Places.of(text);
@@ -40,17 +40,17 @@ final class Connections {
     }
 
     private synchronized CompletableFuture<Object> topology() {
-        if (topology == null || topology.isDone()) topology = sendAt(0, new Command("TOPOLOGY").pack());
+        if (topology == null || topology.isDone()) topology = sendAt(0, new Command("TOPOLOGY").pack(), 0);
         return topology;
     }
 
-    private synchronized CompletableFuture<Object> sendAt(int place, byte[] command) {
+    private synchronized CompletableFuture<Object> sendAt(int place, byte[] command, long waitNanos) {
         while (place <= Places.ALONE && open.containsKey(place) && !open.get(place).isIdle()) place--;
-        CompletableFuture<Object> reply = open.containsKey(place) ? open.get(place).send(command) : null;
+        CompletableFuture<Object> reply = open.containsKey(place) ? open.get(place).send(command, waitNanos) : null;
         if (reply != null) return reply;
         var connection = new Connection(endpoint, timeoutNanos);
         open.put(place, connection);
-        reply = connection.send(command);
+        reply = connection.send(command, waitNanos);
         if (closed) connection.close();
         return reply;
     }

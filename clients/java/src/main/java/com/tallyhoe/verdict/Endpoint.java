@@ -58,7 +58,7 @@ final class Endpoint {
             var words = Arrays.stream(login.split(":", 2)).filter(part -> !part.isEmpty());
             commands.add(new Command("AUTH", words.map(part -> URLDecoder.decode(part.replace("+", "%2B"), UTF_8)).toList()));
         }
-        commands.add(new Command("CLIENT", "SETINFO", "WON", "yes")); // a result alone may not tell who won
+        commands.add(new Command("CLIENT", "SETINFO", "WON", "yes")); // so that each verdict says who won
         return commands;
     }
 

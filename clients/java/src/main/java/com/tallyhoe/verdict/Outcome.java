@@ -7,7 +7,7 @@ public sealed interface Outcome {
 
     /**
      * The write is durable, and result is its reply: null, a String, a Long or a List. If that is an error, it is in error, and nothing changed.
-     * won says that a write's conditions held. For most writes, that means a result other than null or 0. For a counter, use result.
+     * won is the server's word that the write's conditions held. A script has won unless it returned null or 0, whatever it wrote.
      */
     record Committed(String id, Position position, Object result, String error, boolean won) implements Outcome {}
 

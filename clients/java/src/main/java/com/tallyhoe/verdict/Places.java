@@ -26,14 +26,10 @@ record Places(int groups) {
     }
 
     int of(Command command) {
-        int at = 0;
-        String name = command.name(0);
-        while (name.equals("REQ") || name.equals("ONCE") || name.equals("SINCE")) {
-            at += 2;
-            name = command.name(at);
-        }
-        return switch (name) {
-            case "CHANGES", "XREAD", "XREADGROUP", "BLPOP", "BRPOP", "BLMPOP", "BLMOVE", "BRPOPLPUSH", "BZPOPMIN", "BZPOPMAX", "BZMPOP" -> ALONE;
+        if (command.waitNanos() > 0) return ALONE;
+        int at = command.start();
+        return switch (command.name(at)) {
+            case "CHANGES", "XREAD", "XREADGROUP" -> ALONE;
             case "CART" -> ofCart(command.name(at + 1), command.word(at + 2));
             case "EVAL", "EVALSHA", "SCANV" -> groupOf(command.word(at + 3));
             case "TXN" -> groupOf(command.word(at + (command.name(at + 1).equals("THEN") ? 3 : 2)));
