@@ -30,8 +30,17 @@ func (v *Saver) Covers(index uint64) bool { return v.saved >= index }
 // BeginIfWanted begins a snapshot of sm, if it has changed and the disk wants one.
 func (v *Saver) BeginIfWanted(sm *machine.Machine, self cluster.ReplicaID) {
 	if v.saving == nil && sm.Applied.Index > v.saved && v.w.Disk.WantsSnapshot(v.group) {
-		v.saving = beginSaving(v.w, sm.SnapshotMeta(self), sm.KV)
+		v.Begin(sm, self)
 	}
+}
+
+// Begin begins a snapshot of sm, unless it has not changed or one is under way, and reports whether it has.
+func (v *Saver) Begin(sm *machine.Machine, self cluster.ReplicaID) bool {
+	if v.saving != nil || sm.Applied.Index <= v.saved {
+		return false
+	}
+	v.saving = beginSaving(v.w, sm.SnapshotMeta(self), sm.KV)
+	return true
 }
 
 // Flush moves the snapshot along, if one is under way.

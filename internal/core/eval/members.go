@@ -192,11 +192,12 @@ func (ms Members) Range(from, to int) iter.Seq[Member] {
 			if len(batch) == 0 { // in a forecast that is only an estimate
 				return
 			}
-			t.chargeForReads(len(batch))
 			for i := range batch {
 				m := effect.MemberOfRow(batch[i].Key, batch[i].Value)
 				m.Order = batch[i].Order
-				if !yield(m) {
+				t.chargeForReads(1) // never for the batch, whose length differs between replicas
+				if t.stopped() || !yield(m) {
+					t.noteEarlyEnd(len(batch)-i-1, to-rank-i-1)
 					return
 				}
 			}

@@ -13,9 +13,10 @@ import (
 const (
 	MaxWork = 1 << 30 // of one write
 
-	keptWork  = 32      // a byte that takes new memory
-	keyWork   = 1 << 10 // a key that is named, or an effect
-	digitWork = 256     // a digit of a float, read or written
+	keptWork   = 32      // a byte that takes new memory
+	keyWork    = 1 << 10 // a key that is named, or an effect
+	effortWork = 32      // a byte of an entry's room for reads
+	digitWork  = 256     // a digit of a float, read or written
 
 	packedWork  = 32      // a member in a head that is opened
 	changeWork  = 8 << 10 // a row that changes, besides its effect
@@ -43,6 +44,7 @@ type meter struct {
 
 	changes, reads int          // of members
 	passed         *value.Value // the error of a limit on members
+	old            oldCharges
 
 	mayGoOn func() bool // is asked once, when the work passes askAt
 	askAt   int64
@@ -99,7 +101,7 @@ func (e *Evaluator) Exceeded() bool { return e.tx.exceeded() }
 func (e *Evaluator) Abridged() bool { return e.tx.abridged }
 
 // ReadEffort returns what the last evaluated read has done besides finding one key, as bytes of an answer that take as long to make.
-func (e *Evaluator) ReadEffort() int { return int(max(e.tx.work-keyWork, 0) / 32) }
+func (e *Evaluator) ReadEffort() int { return int(max(e.tx.work-keyWork, 0) / effortWork) }
 
 // WorkOfBytes returns the work of keeping so many bytes.
 func WorkOfBytes(n int) int64 { return keptWork * int64(n) }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tallyhoe/verdict/internal/core/kv"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/effect"
 )
 
@@ -13,12 +14,11 @@ import (
 func (ms Members) Scan(cursor uint64, count int, visit func(Member) (roomy bool)) (next uint64) {
 	switch ranked := ms.c.of.Ranked(); {
 	case ms.c.id == 0, ranked && ms.fitOneStep(count):
-		for m := range ms.Range(0, ms.Len()) {
-			visit(m)
-		}
-		return 0
-	case ranked:
+		return ms.visitAll(visit)
+	case ranked && ms.c.t.rules.Level < cluster.MemberChargeLevel:
 		return ms.scanByKey(cursor, count, visit)
+	case ranked:
+		return ms.scanRanked(cursor, count, visit)
 	}
 	roomy, previous := true, uint64(0)
 	for m := range ms.Range(max(ms.Rank(cursor, nil), 0), ms.Len()) {
@@ -28,6 +28,31 @@ func (ms Members) Scan(cursor uint64, count int, visit func(Member) (roomy bool)
 		roomy, previous, count = visit(m), m.Order, count-1
 	}
 	return 0
+}
+
+func (ms Members) visitAll(visit func(Member) bool) (next uint64) {
+	for m := range ms.Range(0, ms.Len()) {
+		visit(m)
+	}
+	return 0
+}
+
+// scanRanked is scanByKey with a cursor that names the collection, in bits that a double still holds. A store or a RENAME gives the key
+// another, whose rows have other hashes. The scan then begins again, in one step if it can, so that it ends however often that happens.
+func (ms Members) scanRanked(cursor uint64, count int, visit func(Member) bool) (next uint64) {
+	const names = 1 << 53 / kv.Hashes
+	name := ms.c.id % names
+	if cursor != 0 && cursor/kv.Hashes != name {
+		if ms.fitOneStep(maxChanged) {
+			return ms.visitAll(visit)
+		}
+		cursor = 0
+	}
+	next = ms.scanByKey(cursor%kv.Hashes, count, visit)
+	if next == 0 {
+		return 0
+	}
+	return name*kv.Hashes + next
 }
 
 // fitOneStep reports whether the members are so few that a scan by their keys would have mostly empty steps.

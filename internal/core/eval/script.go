@@ -31,9 +31,13 @@ func runScript(t *Tx, args [][]byte, readOnly bool) value.Value {
 	s := lua.Script{Source: args[1], Keys: args[keys.First : keys.Last+1], Args: args[keys.Last+1:], Seed: uint64(t.Time())<<24 ^ t.version()}
 	s.Unrevised, s.WithStruct = t.rules.Level.Old(), t.rules.Level >= cluster.CollectionLevel
 	s.WithMsgpack = t.rules.Level >= cluster.ListLevel
-	if !s.Unrevised { // the steps so far tell the scripts of one transaction apart
-		s.Seed ^= xxh3.HashSeed(t.id[:], uint64(t.scripts.Steps()))
+	switch { // the second argument tells the scripts of one transaction apart
+	case t.rules.Level >= cluster.MemberChargeLevel:
+		s.Seed ^= xxh3.HashSeed(t.id[:], t.scriptsRun)
+	case !s.Unrevised:
+		s.Seed ^= xxh3.HashSeed(t.id[:], uint64(t.oldSteps()))
 	}
+	t.scriptsRun++
 	host := &scriptHost{tx: t, slot: noSlot, readOnly: readOnly}
 	if len(s.Keys) > 0 {
 		host.slot = cluster.Slot(s.Keys[0])
@@ -42,7 +46,9 @@ func runScript(t *Tx, args [][]byte, readOnly bool) value.Value {
 		s.Keys = t.shownKeys(s.Keys)
 	}
 	record, ofCart := t.recordOfScript(s.Keys, s.Args)
+	draws, unsureSeed := t.scripts.Draws(), t.old.steps.Most > 0
 	reply := lua.Run(s, host, &t.scripts)
+	t.old.drew = t.old.drew || unsureSeed && t.scripts.Draws() > draws
 	if ofCart && len(t.prefix) == 0 {
 		t.followScript(record, reply)
 	}
@@ -74,9 +80,10 @@ const (
 
 // Call implements [lua.Host].
 func (h *scriptHost) Call(args [][]byte) (value.Value, lua.Cost) {
-	before, reads := len(h.tx.effects), h.tx.reads
+	before, reads, overcharge := len(h.tx.effects), h.tx.reads, h.tx.old.members
 	h.steps = 0
 	reply, err := h.evaluate(args)
+	h.tx.old.noteCall(overcharge)
 	h.tx.beyond = h.tx.beyond || syntax.IsLimit(err) || reply.Kind == value.TooLarge || reply.Kind == value.ReplyTooLarge
 	if err != nil {
 		reply, h.steps = value.ErrorOf(err.Error()), h.steps+errorSteps

@@ -83,3 +83,35 @@ func TestTheKeysOfAStoreLeaveOutTheirNumber(t *testing.T) {
 		t.Error("a call whose last key is missing is valid")
 	}
 }
+
+// The small set is stored over at every step, and its scan must end all the same.
+func TestAScanFindsEachMemberThoughItsKeyIsStoredOver(t *testing.T) {
+	for size, storesAt := range map[int]func(step int) bool{3000: func(int) bool { return true }, 25_000: func(step int) bool { return step == 100 }} {
+		g := newGroup()
+		for _, key := range []string{"z", "copy"} {
+			for i := 0; i < size; i += 500 {
+				line := "ZADD " + key
+				for j := range 500 {
+					line += fmt.Sprint(" 1 m", i+j)
+				}
+				g.do(line)
+			}
+		}
+		seen := map[string]bool{}
+		for cursor, steps := "0", 0; steps == 0 || cursor != "0"; steps++ {
+			if storesAt(steps) && size < 20_000 {
+				g.expect(t, "COPY copy z REPLACE -> :1")
+			} else if storesAt(steps) {
+				g.expect(t, "RENAME copy z -> +OK")
+			}
+			words := strings.Fields(strings.NewReplacer("[", "", "]", "", "$", "").Replace(g.do("ZSCAN z " + cursor + " COUNT 100")))
+			cursor = words[0]
+			for pair := range slices.Chunk(words[1:], 2) {
+				seen[pair[0]] = true
+			}
+		}
+		if len(seen) != size {
+			t.Errorf("the scan found %d of %d members", len(seen), size)
+		}
+	}
+}

@@ -21,14 +21,15 @@ type Tx struct {
 	rules kv.Rules
 	asOf  int64 // from which times to live count
 
-	words    [][]byte // of the calls under way
-	copies   []byte   // of keys and values in effects
-	holdName []byte   // or a row's key, or the stem of seats
-	encoded  []byte   // a head, or a row's value
-	opened   []*Collection
-	draws    uint64 // of random numbers
-	fetched  command.Items
-	scripts  lua.Budget
+	words      [][]byte // of the calls under way
+	copies     []byte   // of keys and values in effects
+	holdName   []byte   // or a row's key, or the stem of seats
+	encoded    []byte   // a head, or a row's value
+	opened     []*Collection
+	draws      uint64 // of random numbers
+	fetched    command.Items
+	scripts    lua.Budget
+	scriptsRun uint64
 
 	prefix syntax.Prefix // of all keys of the command, if that is to hide it
 
@@ -39,7 +40,7 @@ type Tx struct {
 func (t *Tx) begin(view kv.View, asOf int64) {
 	t.reset(view)
 	t.scripts.Reset()
-	t.prefix = nil
+	t.prefix, t.scriptsRun = nil, 0
 	t.rules, t.knownConsumer = view.Rules(), false
 	t.asOf, t.copies, t.draws = max(asOf, t.rules.Stopwatch), reuse(t.copies), 0
 }

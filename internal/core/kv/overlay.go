@@ -21,6 +21,7 @@ type Overlay struct {
 	clocks
 	rules   Rules
 	version uint64
+	writes  Digest
 	index   uint64 // of the entry that was last begun
 	applied uint64 // the State has applied at least so far
 	unsure  bool
@@ -49,7 +50,7 @@ func (o *Overlay) Reset(s *State) {
 	o.old.empty()
 	o.holds.reset()
 	o.rows, o.seats = RowChanges{}, seatCache{}
-	o.state, o.clocks, o.version, o.applied = s, s.clocks, s.keys.version, 0
+	o.state, o.clocks, o.version, o.writes, o.applied = s, s.clocks, s.keys.version, s.writes, 0
 	o.lost = s.sealed || s.keys.salt == 0 || !s.keys.creations.kept
 	o.unsure, o.refusals = o.lost, pendingRefusals{}
 }

@@ -60,6 +60,7 @@ type Budget struct {
 
 	steps, memory, written int
 	checkAt                int // steps
+	draws                  int // of random numbers
 
 	exceeded string              // says which limit, once one is
 	metLimit bool                // a script has, of those that pcall can catch
@@ -82,6 +83,9 @@ func (b *Budget) Reset() {
 
 // Steps returns how many have been charged, which is the same on every replica.
 func (b *Budget) Steps() int { return min(b.steps, MaxSteps) }
+
+// Draws returns how many random numbers the scripts have drawn.
+func (b *Budget) Draws() int { return b.draws }
 
 // Work returns how many steps this process has really taken.
 func (b *Budget) Work() int { return max(b.Steps()-b.spared, 0) }

@@ -138,6 +138,7 @@ func remainder(a arguments) []any {
 
 // random is SplitMix64.
 func random(a arguments) []any {
+	a.draws++
 	a.random += 0x9e3779b97f4a7c15
 	z := (a.random ^ a.random>>30) * 0xbf58476d1ce4e5b9
 	z = (z ^ z>>27) * 0x94d049bb133111eb

@@ -73,7 +73,7 @@ func TestAnOldEntryWithEffectsThatDoNotFitIsApplied(t *testing.T) {
 		id, version := s.newID(), s.KV.Version()
 		effects := effect.List{{Kind: effect.Put, Key: []byte("k")}, {Kind: kind, Key: []byte("big")}}
 		e := s.entry().With(id, command.NewSequence(nil).WithPart(command.Part{ID: id, Write: parsed("del", "big")}))
-		s.append(e.With(s.newID(), command.AppendDecided(nil, 1, effects, value.Int(1))))
+		s.append(e.With(s.newID(), command.AppendDecided(nil, 1, command.Premise{}, effects, value.Int(1))))
 		if o := s.commit(); !o.Result.Failed() || s.KV.Stats().Keys != 0 || s.KV.Version() == version {
 			t.Errorf("the write is %+v, left %d keys, and took %d versions", o, s.KV.Stats().Keys, s.KV.Version()-version)
 		}

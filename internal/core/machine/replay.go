@@ -26,6 +26,8 @@ type Replay struct {
 	kept    []*raftpb.Entry
 	room    int    // bytes that kept may still grow by
 	misfit  Misfit // no entry is applied after it
+
+	differs, ambiguous bool // some entry's [Result] has said so
 }
 
 // NewReplay starts at a snapshot. It keeps about tail bytes of entries at most.
@@ -46,7 +48,9 @@ func (r *Replay) Apply(e *raftpb.Entry, settled uint64) {
 			r.misfit, r.machine.Applied = misfitOf(cause), before
 		}
 	}()
-	stamped := r.machine.Apply(e).Bytes > 0
+	res := r.machine.Apply(e)
+	stamped := res.Bytes > 0
+	r.differs, r.ambiguous = r.differs || res.Differs, r.ambiguous || res.Ambiguous
 	for r.machine.KV.Tidy() {
 	}
 	r.room -= EntryOverhead + len(e.Data)
@@ -62,5 +66,6 @@ func (r *Replay) Apply(e *raftpb.Entry, settled uint64) {
 // Result returns how far the state has come, and the entries that were kept.
 func (r *Replay) Result() (*disk.Replayed, []*raftpb.Entry) {
 	m := &r.machine
-	return &disk.Replayed{Term: m.Applied.Term, Index: m.Applied.Index, Members: m.Members, BaseTerm: r.base.Term, BaseIndex: r.base.Index, Misfit: string(r.misfit)}, r.kept
+	return &disk.Replayed{Term: m.Applied.Term, Index: m.Applied.Index, Members: m.Members, BaseTerm: r.base.Term, BaseIndex: r.base.Index,
+		Misfit: string(r.misfit), Differs: r.differs, Ambiguous: r.ambiguous}, r.kept
 }

@@ -11,9 +11,10 @@ import (
 
 // Work is what writes have taken in this process, in the steps of a script.
 type Work struct {
-	Steps int
-	long  bool // some write's scripts were
-	large bool // some write may have left much memory in the evaluator
+	Steps   int
+	Metered int64 // their work and the steps of their scripts, as every replica counts those
+	long    bool  // some write's scripts were
+	large   bool  // some write may have left much memory in the evaluator
 }
 
 // stepWork is what a script's step comes to in the units of [eval.MaxWork].
@@ -22,6 +23,7 @@ const stepWork = 1 << 10
 // add counts e's last write.
 func (w *Work) add(e *eval.Evaluator) {
 	w.Steps += e.Scripts().Work() + int(e.Work()/stepWork)
+	w.Metered += e.Work() + stepWork*int64(e.Scripts().Steps())
 	w.long = w.long || e.Scripts().Long()
 	w.large = w.large || e.Work() >= eval.WorkOfBytes(largeEntry)
 }
@@ -82,7 +84,12 @@ func (p *permit) end() {
 }
 
 // roomOf returns what a write's scripts take of the room for an entry's sequences. So a sequence ends after a script that has run away.
-func roomOf(b *lua.Budget) int { return 3 * b.Steps() }
+func roomOf(b *lua.Budget) int { return stepRoom * b.Steps() }
+
+const stepRoom = 3
+
+// mostRoomOf is roomOf for e's last write, at the replica that is charged most.
+func mostRoomOf(e *eval.Evaluator) int { return roomOf(e.Scripts()) + stepRoom*e.OldSteps().Most }
 
 func hasScript(w command.Write) bool {
 	switch w.Kind() {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/core/eval"
 	"github.com/tallyhoe/verdict/internal/core/kv"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/effect"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
@@ -46,23 +47,34 @@ func (m *Machine) write(o *outcome.Outcome, id outcome.ID, w command.Write, offs
 		*o = m.Reject(id, w, outcome.Sealed)
 		return true
 	}
+	var decided effect.Encoded
+	reply := value.Of(value.OK)
+	if w.Kind() == command.Decided {
+		var premise command.Premise
+		premise, decided, reply = w.Decision()
+		if premise.FailsAt(uint64(s.Digest())) {
+			*o = m.Reject(id, w, outcome.Cancelled)
+			return true
+		}
+	}
 	s.Salt(id)
 	o.Status, o.Position = outcome.Committed, s.Entry()
 	o.Position.Offset = offset
-	reply := value.Of(value.OK)
 	switch w.Kind() {
 	case command.Txn, command.General, command.Multi, command.Watch:
 		var effects effect.List
 		effects, reply = m.eval.Run(s, w)
-		m.work.add(&m.eval)
+		m.noteRun()
+		if s.Rules().Level >= cluster.DigestLevel {
+			s.NoteWrite(hashOfEvaluated(id, effects, reply))
+		}
 		if m.eval.Abridged() && len(effects) > 0 && m.Watcher != nil {
 			m.Overrun()
 		}
 		m.do(effects, &o.Position)
 	case command.Decided:
-		var effects effect.Encoded
-		effects, reply = w.Decision()
-		m.decided = effects.AppendTo(m.decided[:0])
+		s.NoteWrite(hashOfDecided(id))
+		m.decided = decided.AppendTo(m.decided[:0])
 		if s.Rules().Level.Old() && !m.eval.Fits(s, m.decided) {
 			reply = errMisjudged
 			m.decided = onlyVersions(m.decided)
@@ -97,9 +109,20 @@ func (m *Machine) has(id outcome.ID) bool {
 // priority may have to run w's scripts, which count even if w is then refused.
 func (m *Machine) priority(w command.Write, version uint64) kv.Priority {
 	p := m.eval.Priority(m.KV, w, version)
-	m.work.add(&m.eval)
-	m.KV.TakeRoomForItems(roomOf(m.eval.Scripts()))
+	m.noteRun()
+	m.takeRoomForScripts()
 	return p
+}
+
+// noteRun counts the evaluator's last write.
+func (m *Machine) noteRun() {
+	m.work.add(&m.eval)
+	m.oldRoom.ambiguous = m.oldRoom.ambiguous || m.eval.Ambiguous()
+}
+
+func (m *Machine) takeRoomForScripts() {
+	m.KV.TakeRoomForItems(roomOf(m.eval.Scripts()))
+	m.oldRoom.taken.Add(m.eval.OldSteps().Times(stepRoom))
 }
 
 // do is the one place where keys change.
@@ -198,7 +221,7 @@ func (m *Machine) Expect(id outcome.ID, w command.Write) {
 			m.KV.Expect(step.Key)
 		}
 	case command.Decided:
-		effects, _ := w.Decision()
+		_, effects, _ := w.Decision()
 		m.decided = effects.AppendTo(m.decided[:0])
 		for i := range m.decided {
 			m.KV.ExpectPut(m.decided[i].Key)
@@ -230,9 +253,14 @@ func (m *Machine) perform(id outcome.ID, w command.Write, at outcome.Position) (
 	var items command.Items
 	var responses [][]byte
 	transcript, room := make(command.Transcript, 0, len(w)), 0
+	m.oldRoom.beginSequence(w, m.KV.Rules().Level)
 	for i, p := range w.Parts() {
+		left := m.KV.RoomForItems()
 		if p.Query == nil {
-			if lacksRoom(p.Write, m.KV.RoomForItems()) || p.ID == id && !m.KV.Rules().Level.Old() {
+			if lacksRoom(p.Write, left) || p.ID == id && !m.KV.Rules().Level.Old() {
+				break
+			}
+			if p.Write.Kind() == command.General && !m.oldRoom.fits(i, 1, left) {
 				break
 			}
 			o, fresh := m.Write(cmp.Or(p.ID, command.PartID(id, i)), p.Write, at.Offset+1+uint16(i))
@@ -243,7 +271,7 @@ func (m *Machine) perform(id outcome.ID, w command.Write, at outcome.Position) (
 				m.KV.TakeRoomForItems(int(o.Result.BodySize()))
 			}
 			if fresh && o.Status == outcome.Committed && p.Write.Kind() == command.General {
-				m.KV.TakeRoomForItems(roomOf(m.eval.Scripts()))
+				m.takeRoomForScripts()
 			}
 			if o.Result.BodySize() > 0 {
 				responses = append(responses, m.KV.Response(o))
@@ -252,11 +280,13 @@ func (m *Machine) perform(id outcome.ID, w command.Write, at outcome.Position) (
 		} else {
 			// Times to live count from the entry's stamp, so the size is the same on every replica.
 			m.eval.SetID(command.PartID(id, i))
-			items = m.eval.ReadInEntry(m.KV, items[:0], p.Query, min(p.Query.Limit(), m.KV.RoomForItems()))
+			items = m.eval.ReadInEntry(m.KV, items[:0], p.Query, min(p.Query.Limit(), left))
+			fits := len(items) > 0 && m.oldRoom.fits(i, len(items), left)
 			if p.Query.Kind() == command.Evaluated { // even if it has not fitted
 				m.KV.TakeRoomForItems(m.eval.ReadEffort())
+				m.oldRoom.taken.Add(m.eval.OldEffort())
 			}
-			if len(items) == 0 {
+			if !fits {
 				break
 			}
 			m.KV.TakeRoomForItems(len(items))

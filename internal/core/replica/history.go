@@ -143,13 +143,15 @@ func (r *Replica) receiveDiffers(d *message.Differs) {
 	}
 }
 
-// Differs reports whether the replica has been told to stop for its history. Its host must then freeze it.
+// Differs reports whether the replica has been told to stop for its history, or has found that its state is not its leader's. Its host must then freeze it.
 func (r *Replica) Differs() bool { return r.differs }
 
 // SaveFrozen moves a frozen replica's entries from the node's log to its snapshot, once the disk asks for that.
 // The disk itself carries on those that are not committed. It reports whether to call it again at once, and whether it is done.
 func (r *Replica) SaveFrozen() (more, done bool) {
-	if r.incarnationsDurable() {
+	if r.incarnationsDurable() && r.otherState && !r.savedOtherState { // at once, since a replay might not give this state again
+		r.savedOtherState = r.saver.Begin(&r.sm, r.id)
+	} else if r.incarnationsDurable() {
 		r.saver.BeginIfWanted(&r.sm, r.id)
 	}
 	return r.saver.Flush(), r.saver.Covers(r.sm.Applied.Index)

@@ -22,7 +22,7 @@ type Family struct {
 	Forms, OddForms []string
 	Words           map[string]func(*rand.Rand) []string
 
-	// TimedForms are Forms whose effects depend on a clock or on chance, so that Valkey cannot judge them.
+	// TimedForms are Forms whose replies or effects depend on a clock, on chance or on a cursor, so that Valkey cannot judge them.
 	TimedForms []string
 
 	Dump     string // the form that reads all of a key

@@ -25,6 +25,7 @@ var hashes = &Family{
 		"HGET key field", "HMGET key fields", "HEXISTS key field", "HSTRLEN key field", "HLEN key", "HGETALL key", "HKEYS key", "HVALS key",
 		"HSCAN key 0 COUNT 4000 MATCH pattern", "HRANDFIELD key", "HRANDFIELD key n", "HRANDFIELD key n WITHVALUES",
 	},
+	TimedForms: []string{"HSCAN key cursor COUNT few", "HSCAN key cursor COUNT few"},
 	OddForms: []string{
 		"HSET key field", "HSET key field value field", "HMSET key field value field", "HGET key", "HSET key field odd", "HSET key field odd", "HSET key odd odd",
 		"HINCRBY key field odd", "HINCRBYFLOAT key field odd", "HSCAN key X", "HSCAN key 0 COUNT 0", "HSCAN key 0 COUNT X", "HSCAN key 0 MATCH", "HSCAN key 0 nonsense 1",
@@ -32,6 +33,7 @@ var hashes = &Family{
 		"HRANDFIELD key 9223372036854775807", "HRANDFIELD key -9223372036854775807 WITHVALUES",
 	},
 	Words: map[string]func(*rand.Rand) []string{
+		"cursor": cursor, "few": few,
 		"field": memberName, "value": fieldValue, "fields": several(memberName), "pairs": several(memberName, fieldValue),
 		"n": among("0", "1", "-1", "3", "-7", "12", "200"), "x": among("0", "0.25", "-2.5", "10"), "pattern": among("*", "m1*", "m?", "*7", "m[2-4]0"),
 		"odd": among("9223372036854775807", "-9223372036854775808", "007", "+1", " 1", "1e3", "0.1", "1e300", "1e5000", "inf", "nan", "a\r\nb\x00"),
@@ -82,7 +84,7 @@ var hashes = &Family{
 		"HGETALL":    reads("hash", unordered(2), func(fields map[string]string, _ []string) Want { return inAnyOrder(2, matching(fields, "*", 0, 2)) }),
 		"HKEYS":      reads("hash", unordered(1), func(fields map[string]string, _ []string) Want { return inAnyOrder(1, matching(fields, "*", 0, 1)) }),
 		"HVALS":      reads("hash", unordered(1), func(fields map[string]string, _ []string) Want { return inAnyOrder(1, matching(fields, "*", 1, 2)) }),
-		"HSCAN":      wholeScan("hash", 2),
+		"HSCAN":      scan("hash", 2),
 		"HRANDFIELD": reads("hash", random, sample),
 	},
 }
@@ -127,10 +129,41 @@ func matching(members map[string]string, pattern string, from, to int) (elements
 	return elements
 }
 
-// wholeScan is HSCAN or its like, with a pattern last, and a COUNT that leaves nothing for a second step.
-func wholeScan(typeName string, stride int) Command {
+// cursor draws the start of a scan of a hash or a set, or a place within one.
+func cursor(dice *rand.Rand) []string {
+	return []string{fmt.Sprint(oneOf(dice, 0, dice.Int64N(1<<48)))}
+}
+
+var few = among("1", "3", "10", "70")
+
+// page is one step of a scan: members that there are, each once. One from 0 to 0 has them all, and one that does not end has its COUNT.
+func page(members map[string]string, stride int, args []string) Want {
+	return func(got Reply) bool {
+		if len(got.Elements) != 2 {
+			return false
+		}
+		seen := map[string]bool{}
+		for group := range slices.Chunk(got.Elements[1].Elements, stride) {
+			payload, ok := members[group[0].Text]
+			if !ok || seen[group[0].Text] || stride == 2 && group[len(group)-1].Text != payload {
+				return false
+			}
+			seen[group[0].Text] = true
+		}
+		if got.Elements[0].Text != "0" {
+			return len(seen) >= int(number(args[2]))
+		}
+		return args[0] != "0" || len(seen) == len(members)
+	}
+}
+
+// scan is HSCAN or its like. With a pattern, which comes last, its COUNT leaves nothing for a second step.
+func scan(typeName string, stride int) Command {
 	loosen := func(r *Reply, _ []string) { r.Elements[1].sort(stride) }
 	return reads(typeName, loosen, func(members map[string]string, args []string) Want {
+		if !slices.Contains(args, "MATCH") {
+			return page(members, stride, args)
+		}
 		all := inAnyOrder(stride, matching(members, args[len(args)-1], 0, stride))
 		return func(got Reply) bool {
 			return len(got.Elements) == 2 && got.Elements[0].Text == "0" && all(got.Elements[1])

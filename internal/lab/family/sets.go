@@ -15,7 +15,7 @@ var sets = &Family{
 		"SUNION key alike", "SINTER key alike", "SDIFF key alike", "SINTER key alike key", "SDIFF key", "SINTERCARD 2 key alike LIMIT count",
 		"SUNIONSTORE key alike alike", "SINTERSTORE key alike alike", "SDIFFSTORE key alike alike", "SUNIONSTORE key key alike",
 	},
-	TimedForms: []string{"SPOP key", "SPOP key count"},
+	TimedForms: []string{"SPOP key", "SPOP key count", "SSCAN key cursor COUNT few", "SSCAN key cursor COUNT few"},
 	OddForms: []string{
 		"SADD key", "SADD key 3 1 2", "SPOP key -1", "SPOP key X", "SPOP key 1 1", "SPOP key 9223372036854775807", "SMOVE key key", "SSCAN key X", "SSCAN key 0 COUNT 0",
 		"SRANDMEMBER key X", "SRANDMEMBER key 1 WITHVALUES", "SRANDMEMBER key X X", "SRANDMEMBER key -9223372036854775808", "SRANDMEMBER key 9223372036854775807",
@@ -24,7 +24,7 @@ var sets = &Family{
 		"ZUNION 2 key key WEIGHTS 2 3 WITHSCORES", "ZINTER 2 key alike WITHSCORES", "ZDIFF 2 key key WITHSCORES", "ZINTERCARD 2 key alike",
 	},
 	Words: map[string]func(*rand.Rand) []string{
-		"member": memberName, "members": several(memberName), "allOrNone": among("0", "0", "0", "1000"),
+		"member": memberName, "members": several(memberName), "cursor": cursor, "few": few, "allOrNone": among("0", "0", "0", "1000"),
 		"n": among("0", "1", "-1", "3", "-7", "200"), "count": among("0", "1", "3", "40"), "pattern": among("*", "m1*", "m?", "*7"),
 	},
 	Dump: "SMEMBERS key",
@@ -55,7 +55,7 @@ var sets = &Family{
 		}),
 		"SCARD":       reads("set", nil, length),
 		"SMEMBERS":    reads("set", unordered(1), func(members map[string]string, _ []string) Want { return namesOf(members) }),
-		"SSCAN":       wholeScan("set", 1),
+		"SSCAN":       scan("set", 1),
 		"SRANDMEMBER": reads("set", random, sample),
 
 		"SUNION": listCombined, "SINTER": listCombined, "SDIFF": listCombined,

@@ -178,7 +178,7 @@ func popKeyAndMember(m *Model, args []string) Want {
 
 // scanOfScores is ZSCAN, in which Valkey writes the scores of a large set with more digits than elsewhere.
 func scanOfScores() Command {
-	c := wholeScan("zset", 2)
+	c := scan("zset", 2)
 	sort := c.Loosen
 	c.Loosen = func(r *Reply, args []string) {
 		sort(r, args)

@@ -31,13 +31,16 @@ func (c *referenceLog) whole(id outcome.ID, decided command.Write) command.Write
 	c.s.mark("log.decided")
 	var e eval.Evaluator
 	e.SetID(id)
+	premise, effects, reply := decided.Decision()
+	if premise.Given {
+		c.s.mark("log.premise")
+	}
 	for _, w := range c.s.sent[decided.Hash()] {
 		effects, reply := e.Run(c.state, w)
-		if bytes.Equal(command.AppendDecided(nil, w.Hash(), effects, reply), decided) {
+		if bytes.Equal(command.AppendDecided(nil, w.Hash(), premise, effects, reply), decided) {
 			return w
 		}
 	}
-	effects, reply := decided.Decision()
 	c.s.fail("decided-as-whole", "the log of group %d gives %v the reply %+v and the effects %+v, which its command %q does not have at index %d",
 		c.id, id, reply.Head, effects.AppendTo(nil), c.s.sent[decided.Hash()], c.last)
 	return nil
@@ -65,7 +68,7 @@ func (c *referenceLog) performWhole(id outcome.ID, logged command.Write, offset 
 			continue
 		}
 		c.s.mark("log.decided-part")
-		effects, reply := p.Write.Decision()
+		_, effects, reply := p.Write.Decision()
 		var claimed []string
 		for _, e := range effects.AppendTo(nil) {
 			claimed = append(claimed, describeEffect(e))

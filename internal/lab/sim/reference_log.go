@@ -42,6 +42,7 @@ type referenceLog struct {
 	outcomes    map[outcome.ID]outcome.Outcome
 	bodies      map[outcome.ID][]byte // of the replies that have one
 	appendTimes appendTimes
+	twins       *twins // nil unless the run has collections
 
 	leaders   map[uint64]*process // by term
 	term      uint64              // the latest that has had a leader
@@ -111,6 +112,9 @@ func newReferenceLog(s *sim, origin snapshot) *referenceLog {
 // begin starts the group's history, at its founding or after a recovery. No replica has held origin before made.
 func (c *referenceLog) begin(origin snapshot, made time.Duration) {
 	c.state, c.members, c.last = origin.load(kv.Heap, 0), origin.Members, origin.Index
+	if c.s.collections {
+		c.twins = newTwins(c.s, origin)
+	}
 	c.lastIn, c.stamp = map[uint64]uint64{}, stamp{at: c.s.now}
 	c.wrote = stamp{reading: time.Duration(c.state.Stopwatch()) * time.Millisecond, at: made}
 	c.committed[c.last] = committedEntry{origin.Term, c.members.Epoch, c.s.now, c.fingerprintOf(c.state)}
@@ -200,6 +204,9 @@ func (c *referenceLog) observe(p *process, r *replica.Report) {
 
 func (c *referenceLog) apply(e *raftpb.Entry) {
 	c.last++
+	if c.twins != nil {
+		c.twins.apply(e)
+	}
 	if entry := machine.Contents(e); len(entry) > 0 {
 		c.timed(message.EntryID{Term: e.GetTerm(), Index: c.last}, entry)
 		c.state.Begin(e.GetTerm(), c.last, entry.Stamp())
