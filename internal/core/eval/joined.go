@@ -1,6 +1,7 @@
 package eval
 
 import (
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/syntax"
 	"github.com/tallyhoe/verdict/internal/model/value"
@@ -8,12 +9,18 @@ import (
 
 func init() { defineRow(syntax.Joined, joined) }
 
-// joined is [syntax.Joined]. It leaves out the queries after about a megabyte of answers, or as much work.
+// joined is [syntax.Joined]. It leaves out the queries after about a megabyte of answers, or as much work,
+// unless they are a transaction's.
 func joined(t *Tx, args [][]byte) value.Value {
 	var body, encoded []byte
 	var items command.Items
+	whole := t.rules.Level >= cluster.WholeJoinLevel && syntax.AsksForWhole(args[2])
 	for _, word := range args[2:] {
-		if len(body) > command.MaxItems || t.work > WorkOfBytes(command.MaxItems) {
+		full := len(body) > command.MaxItems || t.work > WorkOfBytes(command.MaxItems)
+		if whole { // each answer has the overhead of an item, which a logged transaction's has not
+			full = len(body) > command.MaxResponse+len(args)*(command.ItemOverhead+value.Overhead) || t.stopped()
+		}
+		if full {
 			break
 		}
 		if q := command.Query(word); q.Kind() == command.Evaluated {
