@@ -16,6 +16,9 @@ type Watch struct {
 	closed State    // of a record that its marks did not bear out; they are then read again, after it and with their notes
 }
 
+// FewParts is how many marks are worth reading when a first look finds a cart unfinished.
+const FewParts = 8
+
 // NewWatch returns a Watch of the cart with that name. Its parts may be empty, if the caller does not know them.
 func NewWatch(name, parts string) *Watch {
 	w := &Watch{name: name}
@@ -30,7 +33,7 @@ func (w *Watch) learn(parts string) {
 }
 
 // A Reader reads some lists of keys side by side, each of one tag and at one instant. An absent key's value is empty.
-// It returns nil if some read has failed.
+// The first list is of the record. Each other has a mark, and perhaps a note, for which any value will do. It returns nil if some read has failed.
 type Reader func(keys [][]string) (values [][]string)
 
 // Look returns Sold, Void, Refunded, Pending or Torn.
@@ -51,7 +54,7 @@ func (w *Watch) Look(read Reader) State {
 	record, parts := CutRecord(values[0][0])
 	if w.tags == nil {
 		w.learn(parts)
-		if w.tags == nil {
+		if w.tags == nil || len(w.tags) > FewParts && (record == Open || record == Refunding) {
 			return Pending
 		}
 		return w.Look(read)

@@ -22,6 +22,22 @@ func Join(queries []command.Query) command.Query {
 	return q
 }
 
+// JoinWhole is [Join] for the reads of a transaction. It puts first a query that no command gives, whose answer is to be dropped.
+// From [cluster.WholeJoinLevel] on, that raises the limits to those of a transaction. Below it, it is a read like any other.
+func JoinWhole(queries []command.Query) command.Query {
+	marker := command.NewMixed(nil, 0)
+	for key := range queries[0].Keys() {
+		marker = marker.With(key)
+		break
+	}
+	return Join(append([]command.Query{marker}, queries...))
+}
+
+// AsksForWhole reports whether the first query of a [Joined] is that of [JoinWhole].
+func AsksForWhole(first command.Query) bool {
+	return first.Kind() == command.Mixed && !first.WantsValue(0)
+}
+
 // joined checks the queries of a Joined.
 func (c *checker) joined(queries [][]byte) {
 	for _, word := range queries {

@@ -6,9 +6,6 @@ import (
 	"github.com/tallyhoe/verdict/internal/front"
 	"github.com/tallyhoe/verdict/internal/front/wording"
 	"github.com/tallyhoe/verdict/internal/model/cart"
-	"github.com/tallyhoe/verdict/internal/model/cluster"
-	"github.com/tallyhoe/verdict/internal/model/command"
-	"github.com/tallyhoe/verdict/internal/model/request"
 	"github.com/tallyhoe/verdict/internal/model/syntax"
 	"github.com/tallyhoe/verdict/internal/network/auth"
 	"github.com/tallyhoe/verdict/internal/network/resp"
@@ -68,10 +65,14 @@ func cartWait(c *conn, args [][]byte) error {
 	}
 	k := c.NewCall(0, front.BufferForm)
 	k.Block, k.Reserve = time.Duration(min(ms, maxBlock.Milliseconds()))*time.Millisecond, cartWaitCost
+	if c.largeLooks == nil {
+		c.largeLooks = make(turns, largeLooksOfConn)
+	}
+	w := &cartWaiter{server: c.server, name: name, largeLooks: c.largeLooks}
 	block, unblock := k.Block, c.unblock
 	c.StartAside(k)
 	go func() {
-		state := c.server.awaitCart(name, block, unblock)
+		state := w.await(block, unblock)
 		if c.Revoked.Load() {
 			k.Buf = wording.AppendFailure(k.Buf, front.ErrRevoked)
 		} else if state == cart.Torn {
@@ -82,51 +83,4 @@ func cartWait(c *conn, args [][]byte) error {
 		k.Finished(nil)
 	}()
 	return nil
-}
-
-// cartWaitCost is about the bytes of its goroutine, and of the reads of a usual cart.
-const cartWaitCost = 8 << 10
-
-// awaitCart looks at least once. It goes on until the cart has a result, or block has passed.
-func (s *Server) awaitCart(name string, block time.Duration, unblock <-chan struct{}) cart.State {
-	watch, began := cart.NewWatch(name, ""), time.Now()
-	for {
-		state := watch.Look(s.readSideBySide)
-		waited := time.Since(began)
-		if state != cart.Pending || waited >= block || s.Stopping.Load() {
-			return state
-		}
-		select {
-		case <-time.After(min(cart.Pause(waited), block-waited)):
-		case <-unblock:
-			return state
-		}
-	}
-}
-
-// readSideBySide is a [cart.Reader].
-func (s *Server) readSideBySide(keys [][]string) (values [][]string) {
-	done, reqs := make(awaited, len(keys)), make([]*request.Request, len(keys))
-	for i, list := range keys {
-		q := command.NewQuery(nil, command.Values)
-		for _, key := range list {
-			q = q.With([]byte(key))
-		}
-		q.SetLimit(2 * cart.MaxParts)
-		reqs[i] = &request.Request{Kind: request.Read, Group: cluster.GroupOf(cluster.Slot([]byte(list[0])), s.Groups), Slot: front.NoSlot, Owner: done, Query: q}
-	}
-	s.backend.Submit(reqs)
-	for range reqs {
-		<-done
-	}
-	values = make([][]string, len(keys))
-	for i, r := range reqs {
-		if front.ReadFailure(r) != "" {
-			return nil
-		}
-		for it := range r.Items.All() {
-			values[i] = append(values[i], string(it.Value))
-		}
-	}
-	return values
 }
