@@ -65,7 +65,7 @@ func TestAStockClientSellsAndRefundsACart(t *testing.T) {
 		confirm := holdCart(c, name)
 		same(t, c.served("CART", "WAIT", name, 1), "pending")
 		same(t, c.served("COMMAND", "GETKEYS", "CART", "WAIT", name, 1), []any{listOf(name) + ":order:" + name})
-		same(t, isError(resultOf(c.commit(newID(), "CART", "REFUND", name)), "BADCART"), true)
+		same(t, isError(resultOf(c.commit(newID(), "CART", "REFUND", name+"-absent")), "BADCART"), true)
 		same(t, isError(c.do(append(confirm, "DATA", data+"x")...), "BADCART"), true)
 		same(t, isError(c.do("CART", "CONFIRM", name, "\xff\x00\xfehold\x00{a}", "seat"), "BADCART"), true)
 		same(t, isError(c.served("EVAL", "return redis.call('CART', 'REFUND', 'x')", 1, listOf("x")), "ERR"), true)

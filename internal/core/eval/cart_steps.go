@@ -17,6 +17,7 @@ import (
 //  1. A mark changes in the same write as its items, and never expires.
 //  2. A step changes items only if it changes their mark. So it may be repeated at any time, even if the cart's name has new holds.
 //  3. No step fails, whatever its keys have become.
+//  4. Units go back only to the pool that they came from, and not to a later one under its key.
 
 // A cartPart is one of a cart's, during a step.
 type cartPart struct {
@@ -120,17 +121,37 @@ func (p *cartPart) sell() {
 	if p.mark == cart.Sold {
 		return
 	}
-	for _, it := range p.Items {
+	var ended []byte
+	for i, it := range p.Items {
 		if it.Units == cart.Seat && p.hasSeat(it) {
 			p.t.putText(it.Key, p.seatValue(cart.Sold), 0)
+		} else if it.Units != cart.Seat && p.hasNewerPool(it) {
+			ended = append(ended, byte(i))
 		}
+	}
+	if ended != nil { // the mark is about to be newer than those too
+		p.t.putText(cart.EndedPools(p.Tag, p.name), string(ended), 0)
 	}
 	p.setMark(cart.Sold)
 }
 
+// hasNewerPool reports whether an item's pool was made after the mark was last set.
+func (p *cartPart) hasNewerPool(it cart.Item) bool {
+	if !p.t.guardsCarts() {
+		return false
+	}
+	pool, _ := p.t.pool([]byte(it.Key))
+	return pool.Born > p.t.Get([]byte(cart.Mark(p.Tag, p.name))).Version
+}
+
 // release gives back whatever the part has: its holds, its locks or its sale.
 func (p *cartPart) release(mark cart.State) {
-	for _, it := range p.Items {
+	ended := ""
+	if p.mark == cart.Sold && p.t.guardsCarts() {
+		ended = p.t.text(cart.EndedPools(p.Tag, p.name))
+		p.t.Delete([]byte(cart.EndedPools(p.Tag, p.name)))
+	}
+	for i, it := range p.Items {
 		switch {
 		case it.Units == cart.Seat:
 			if p.hasSeat(it) {
@@ -138,6 +159,7 @@ func (p *cartPart) release(mark cart.State) {
 			}
 		case p.mark == "":
 			p.t.endHold(command.Step{Op: command.Unreserve, Key: []byte(it.Key), Value: []byte(p.name)})
+		case strings.IndexByte(ended, byte(i)) >= 0 || p.hasNewerPool(it):
 		case (p.mark == cart.Locked || p.mark == cart.Sold) && it.Count() > 0:
 			refund(p.t, [][]byte{nil, []byte(it.Key), []byte(it.Units)})
 		}

@@ -2,7 +2,6 @@ package eval
 
 import (
 	"bytes"
-	"math"
 	"slices"
 
 	"github.com/tallyhoe/verdict/internal/core/kv"
@@ -17,7 +16,7 @@ import (
 // This file has the writes to a cart's record. Package cart describes the keys.
 //
 //  1. A cart is in its list's sorted set while its record is open or refunding, unless it was opened below level 11.
-//  2. The write that closes a record appends its result to the outbox. That cannot fail: no command may use up its IDs.
+//  2. The write that closes a record appends its result to the outbox. If it cannot, it fails. No command may use up the outbox's IDs.
 
 func init() {
 	defineCartCall(syntax.CartConfirm, confirmCart, beginsCart)
@@ -42,48 +41,33 @@ func beginsCart(t *Tx, _ [][]byte, version uint64) kv.Priority {
 // finishesCart lets a step pass every shortage of brief outcomes. The carts that have begun bound the steps.
 func finishesCart(*Tx, [][]byte, uint64) kv.Priority { return kv.Confirms }
 
+// guardsCarts reports whether the entry has the rules of [cluster.CartGuardLevel].
+func (t *Tx) guardsCarts() bool { return t.rules.Level >= cluster.CartGuardLevel }
+
 // passesMemoryLimit reports whether w concerns a cart that has begun. That adds a few keys, once for each cart that was begun within the limit.
 func (t *Tx) passesMemoryLimit(w command.Write) bool {
 	if !w.IsCartCall() {
 		return w.Kind() == command.General && t.knownConsumer && takesResults(w.Call())
 	}
-	return w.Call().Number() != syntax.CartConfirm.Number || t.original(w.Call().AppendWords(nil)[0]).Present()
-}
-
-// takesResults reports whether c hands entries of an outbox, and of no other stream, to a consumer. Each is pending at most once in a group.
-func takesResults(c command.Call) bool {
-	switch string(functions[c.Number()].name) {
-	case "xreadgroup", "xclaim", "xautoclaim":
-		keys := slices.Collect(c.Keys())
-		return len(keys) == 1 && isOutbox(keys[0])
+	number := w.Call().Number()
+	if number != syntax.CartConfirm.Number && (number != syntax.CartRefund.Number || !t.guardsCarts()) {
+		return true
 	}
-	return false
-}
-
-func isOutbox(key []byte) bool {
-	list, ok := bytes.CutSuffix(key, []byte(cart.List("").Outbox()))
-	return ok && slices.Contains(cart.Lists[:], cart.List(list))
-}
-
-// exhaustsOutbox reports whether last, as the last ID of the stream under key, could leave a cart's result without an ID.
-func (t *Tx) exhaustsOutbox(key []byte, last entryID) bool {
-	return t.rules.Level >= cluster.OutboxIDLevel && last.ms > math.MaxInt64 && isOutbox(key)
-}
-
-// exhaustsOutboxWith is exhaustsOutbox for the stream, if any, that is to be moved or copied from source.
-func (t *Tx) exhaustsOutboxWith(key, source []byte) bool {
-	if t.rules.Level < cluster.OutboxIDLevel || !isOutbox(key) {
-		return false
+	record := t.original(w.Call().AppendWords(nil)[0])
+	if !t.guardsCarts() {
+		return record.Present()
 	}
-	s, ok := t.openStream(source)
-	return ok && t.exhaustsOutbox(key, s.last)
+	return record.Type == effect.String && len(record.Value) > 0 && record.Value[0] != ' ' // so it has a state
 }
 
 var (
-	errOutboxID  = value.ErrorOf("ERR an outbox takes no ID from 2^63 on, since the results of carts need later ones")
-	errOtherCart = value.ErrorOf("BADCART that name belongs to a cart with other contents")
-	errNotYet    = value.ErrorOf("ERR this group's leader has not yet heard that the upgrade is finalized; try again")
-	errNoCart    = value.ErrorOf("BADCART there is no cart of that name")
+	errOutboxID    = value.ErrorOf("ERR an outbox takes no ID from 2^63 on, since the results of carts need later ones")
+	errOtherCart   = value.ErrorOf("BADCART that name belongs to a cart with other contents")
+	errNotYet      = value.ErrorOf("ERR this group's leader has not yet heard that the upgrade is finalized; try again")
+	errDeletedCart = value.ErrorOf("BADCART that name belongs to a cart whose record has been deleted, so its result is not known")
+	errNoResult    = value.ErrorOf("ERR the outbox has no ID left for the cart's result; read it to its end, and delete it")
+	errNoCartYet   = value.ErrorOf("BADCART there is no cart of that name; if one begins, it will be refunded")
+	errNoCart      = value.ErrorOf("BADCART there is no cart of that name")
 )
 
 // A cartRecord is a record as a write has read it.
@@ -129,13 +113,35 @@ func confirmCart(t *Tx, args [][]byte) value.Value {
 		t.keepListed(r)
 		return value.Of(value.OK)
 	}
+	if t.wasDeleted(list, name) { // it may have been sold, and would now be found void
+		return errDeletedCart
+	}
 	if data != "" {
 		t.putText(list.Data(name), data, 0)
 	}
 	t.putText(list.Open(name), "", 0)
+	t.takeEarlyRefund(list, name)
 	t.leaveNote(string(list), name, list, parts)
 	t.putRecord(cartRecord{list: list, name: name, parts: parts}, cart.Open)
 	return value.Of(value.OK)
+}
+
+// wasDeleted reports whether an absent record has left its note.
+func (t *Tx) wasDeleted(list cart.List, name string) bool {
+	return t.guardsCarts() && t.Get([]byte(cart.Note(string(list), name))).Present()
+}
+
+// takeEarlyRefund is told that a cart has been opened. A refund may have overtaken the write that did so.
+func (t *Tx) takeEarlyRefund(list cart.List, name string) {
+	if t.guardsCarts() && t.Delete([]byte(list.EarlyRefund(name))) {
+		t.putText(list.Open(name), cart.RefundWanted, 0)
+	}
+}
+
+// keepsEffects reports whether the reply v of call c is the one error that has an effect. A refund that finds no cart cannot
+// tell whether its confirm is on its way, or the cart was deleted long ago. So it can give no result, and must still leave its wish.
+func keepsEffects(c command.Call, v value.Value) bool {
+	return c.Number() == syntax.CartRefund.Number && v.Kind == value.Error && bytes.Equal(v.Body, errNoCartYet.Body)
 }
 
 // record-key name. The reply is 1 if this call has asked for the refund, and 0 if there is nothing more to refund.
@@ -145,7 +151,13 @@ func refundCart(t *Tx, args [][]byte) value.Value {
 	case t.rules.Level < cluster.CartLevel: // an old gateway's script could close the record unseen
 		return errNotYet
 	case r.state == "":
-		return errNoCart
+		if !t.guardsCarts() || t.wasDeleted(r.list, name) {
+			return errNoCart
+		}
+		if early := r.list.EarlyRefund(name); !t.Get([]byte(early)).Present() {
+			t.putText(early, "", 0)
+		}
+		return errNoCartYet
 	case r.state == cart.Sold:
 		t.putRecord(r, cart.Refunding)
 	case r.state == cart.Open && !r.wantsRefund: // its buyer may have been told that it is sold
@@ -164,7 +176,9 @@ func closeCart(t *Tx, args [][]byte) value.Value {
 	switch {
 	case r.state == cart.Open && result != "", r.state == cart.Refunding && result == cart.Refunded:
 		t.Delete([]byte(r.list.Open(r.name)))
-		t.putRecord(r, result)
+		if !t.putRecord(r, result) {
+			return errNoResult
+		}
 	case r.state != cart.Open && r.state != cart.Refunding: // it is closed already, or the seller has deleted it
 		t.Delete([]byte(r.list.Open(r.name)))
 		t.listUnfinished(r, false)
@@ -172,35 +186,36 @@ func closeCart(t *Tx, args [][]byte) value.Value {
 	return value.Int(1)
 }
 
-// putRecord gives the record r a new state, which may be [cart.Torn].
-func (t *Tx) putRecord(r cartRecord, state cart.State) {
+// putRecord gives the record r a new state, which may be [cart.Torn]. If it reports false, the write must fail.
+func (t *Tx) putRecord(r cartRecord, state cart.State) (ok bool) {
 	stored := state
 	if state == cart.Torn {
 		stored = cart.Sold
 	}
 	t.putText(r.list.Record(r.name), string(stored)+" "+r.parts, 0)
-	t.recordChanged(r, state)
+	return t.recordChanged(r, state)
 }
 
-// recordChanged keeps the two invariants, once the record r has got a new state.
-func (t *Tx) recordChanged(r cartRecord, state cart.State) {
+// recordChanged keeps the two invariants, once the record r has got a new state. It reports false if the outbox takes no result.
+func (t *Tx) recordChanged(r cartRecord, state cart.State) (ok bool) {
 	unfinished := state == cart.Open || state == cart.Refunding
 	t.listUnfinished(r, unfinished)
 	if unfinished {
-		return
+		return true
 	}
-	t.announce(r, state)
+	ok = t.announce(r, state) || !t.guardsCarts()
 	if r.wantsRefund && (state == cart.Sold || state == cart.Torn) {
 		r.wantsRefund = false
 		t.putRecord(r, cart.Refunding)
 	}
+	return ok
 }
 
 // listUnfinished puts a cart last in its list's sorted set, or takes it out.
 func (t *Tx) listUnfinished(r cartRecord, listed bool) {
 	set := t.openOwn(r.list.Unfinished(), effect.SortedSet)
 	if listed {
-		set.Put(Member{Name: []byte(r.name), Order: orderOf(float64(t.version()))})
+		set.Put(Member{Name: []byte(r.name), Order: OrderOfCart(t.version())})
 	} else {
 		set.Remove([]byte(r.name))
 	}
@@ -225,15 +240,6 @@ func (t *Tx) openOwn(key string, of effect.Type) *Collection {
 	return c
 }
 
-// outboxKeeps is how many of its newest entries an outbox keeps although every worker has acknowledged them.
-const outboxKeeps = 1000
-
-// announce appends a cart's result to the outbox. The entry leaves out the cart's data, so that it costs little if no worker runs.
-func (t *Tx) announce(r cartRecord, result cart.State) {
-	t.openOwn(r.list.Outbox(), effect.Stream)
-	t.AppendToStream([]byte(r.list.Outbox()), outboxKeeps, []byte("cart"), []byte(r.name), []byte("result"), []byte(result))
-}
-
 // recordOfScript returns the record that a script of an old gateway, or of a repair, may change: those have a list as their key, and
 // the cart's name as their second argument.
 func (t *Tx) recordOfScript(keys, args [][]byte) (r cartRecord, ok bool) {
@@ -248,17 +254,27 @@ func (t *Tx) recordOfScript(keys, args [][]byte) (r cartRecord, ok bool) {
 }
 
 // followScript is told of a script's reply, and of the record as it was before. One that closes a torn cart says "pending".
-func (t *Tx) followScript(before cartRecord, reply value.Value) {
+// It returns the reply to give.
+func (t *Tx) followScript(before cartRecord, reply value.Value) value.Value {
 	now := t.record(before.list, before.name)
 	if reply.Failed() || now.state == before.state || now.state == "" {
-		return
+		return reply
+	}
+	if before.state == "" && now.state == cart.Open {
+		t.takeEarlyRefund(now.list, now.name)
 	}
 	now.wantsRefund = before.wantsRefund
 	if now.state == cart.Sold && cart.State(reply.Body) == cart.Pending {
 		now.state = cart.Torn
 	}
-	t.recordChanged(now, now.state)
+	if !t.recordChanged(now, now.state) {
+		return errNoResult
+	}
+	return reply
 }
+
+// OrderOfCart returns the order of a cart that joins its list's sorted set at the given version.
+func OrderOfCart(version uint64) uint64 { return orderOf(float64(version)) }
 
 // UnfinishedCarts returns up to so many of a list's unfinished carts, oldest first, whose orders are above after.
 func (e *Evaluator) UnfinishedCarts(view kv.View, list cart.List, after uint64, most int) (carts []Member) {

@@ -50,6 +50,10 @@ func parse(line string) (q command.Queued, err error) {
 	for word := range strings.FieldsSeq(line) {
 		args = append(args, []byte(word))
 	}
+	if syntax.Is(args[0], syntax.Cart.Name) {
+		q.Write, err = syntax.Cart.Write(nil, args)
+		return q, err
+	}
 	c := syntax.Commands[slices.IndexFunc(syntax.Commands, func(c *syntax.Command) bool { return syntax.Is(args[0], c.Name) })]
 	if c.Reads {
 		q.Format = c.Number

@@ -35,8 +35,11 @@ func (t *Tx) pool(key []byte) (p pool, ok bool) {
 func (t *Tx) putPool(key []byte, p pool) (id uint64) {
 	if p.ID == 0 {
 		p.ID = t.version() + 1
+		if t.guardsCarts() {
+			p.Born = p.ID
+		}
 	}
-	var encoded [3 * 8]byte
+	var encoded [4 * 8]byte
 	t.Put(key, kv.Key{Type: effect.Pool, Value: p.Append(encoded[:0]), Deadline: p.deadline})
 	return p.ID
 }

@@ -50,7 +50,7 @@ func runScript(t *Tx, args [][]byte, readOnly bool) value.Value {
 	reply := lua.Run(s, host, &t.scripts)
 	t.old.drew = t.old.drew || unsureSeed && t.scripts.Draws() > draws
 	if ofCart && len(t.prefix) == 0 {
-		t.followScript(record, reply)
+		reply = t.followScript(record, reply)
 	}
 	t.beyond = t.scripts.MetLimit() || t.beyond
 	return reply

@@ -123,6 +123,9 @@ func xclaim(t *Tx, args [][]byte) value.Value {
 			if !ok {
 				p.deliveries = 1
 			}
+			if !ok && c.force && t.guardsCarts() { // it makes an entry pending
+				t.knownConsumer = false
+			}
 			if ok || c.force {
 				c.take(g, p)
 			}

@@ -146,7 +146,7 @@ func (g *consumerGroup) see(name []byte) consumer {
 	if !ok {
 		c = consumer{name: name, number: g.newNumber(), active: unknownCount}
 	}
-	c.seen, g.t.knownConsumer = g.t.now(), ok
+	c.seen, g.t.knownConsumer = g.t.now(), ok && (len(name) <= nameBeyondLimit || !g.t.guardsCarts())
 	return c
 }
 

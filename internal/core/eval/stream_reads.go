@@ -131,8 +131,12 @@ func readInGroup(r *syntax.StreamRead, s *stream, after entryID, p *portion) boo
 }
 
 func (g *consumerGroup) deliver(r *syntax.StreamRead, c *consumer, p *portion) {
+	count := r.Count
+	if !r.NoAck {
+		count = g.countBeyondLimit(count)
+	}
 	var ids []entryID
-	for e := range fitting(p, atMost(r.Count, g.after(g.delivered))) {
+	for e := range fitting(p, atMost(count, g.after(g.delivered))) {
 		p.addEntry(e)
 		ids = append(ids, e.id)
 	}

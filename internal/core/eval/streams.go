@@ -45,13 +45,14 @@ var (
 // AppendToStream is XADD key * field value…, for the function of another command. The fields must not be empty. It returns the ID, or an error.
 //
 // It also removes a few of the oldest entries, beyond the newest keep, that every group has read and acknowledged. A stream
-// without groups is not trimmed. Like any collection that is opened, the stream is stored when the command returns.
+// without groups, or with too many to ask, is not trimmed. Like any collection that is opened, the stream is stored when the command returns.
 func (t *Tx) AppendToStream(key []byte, keep uint64, fields ...[]byte) value.Value {
 	return t.onStream(key, func(s *stream) value.Value {
 		if s.last == maxEntryID {
 			return errNoMoreIDs
 		}
-		if s.add(s.nextID(), fields) && s.length > keep {
+		const mostAsked = 256
+		if s.add(s.nextID(), fields) && s.length > keep && (!t.guardsCarts() || s.Part(groupsPart).Len() <= mostAsked) {
 			s.trim(trim{byLength: true, length: keep, byID: true, id: s.firstUnacknowledged(), roughly: true, limit: blockBytes})
 		}
 		s.save()

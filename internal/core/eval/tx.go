@@ -33,7 +33,7 @@ type Tx struct {
 
 	prefix syntax.Prefix // of all keys of the command, if that is to hide it
 
-	knownConsumer bool // the last consumer of a stream that a command has named was there already
+	knownConsumer bool // the last consumer of a stream that a command has named was there already, and may pass the memory limit
 	beyond        bool // a script was refused something that Redis might have done
 }
 

@@ -18,7 +18,8 @@ type run struct {
 	refund      bool           // the record says so
 	found       []cart.Finding // by part; 0 before its first step
 	waiting     int            // steps of this round
-	size        int            // of its steps
+	failed      bool           // one of them has got an error
+	retried     bool           // an earlier run has failed
 
 	// doubted says that the record may have been closed, and a loss of writes has taken that back. The seller may since have freed
 	// the cart by other commands than CART REFUND, so the run looks before it changes anything.

@@ -169,7 +169,7 @@ func together(queue []*request.Request, most int) int {
 	n, writes, queries := 0, 0, 0
 	for _, r := range queue[:min(most, len(queue))] {
 		writes, queries = writes+len(r.Write), queries+len(r.Query)
-		canBePart := r.Kind == request.Read || r.Kind == request.Write && r.Since == 0 && r.Write.CanBePart()
+		canBePart := r.Kind == request.Read && !isJoined(r) || r.Kind == request.Write && r.Since == 0 && r.Write.CanBePart()
 		canBePart = canBePart && r.FailFast == queue[0].FailFast && r.Term == queue[0].Term // they share one attempt
 		if !canBePart || writes > maxWriteBytes || queries > maxQueryBytes {
 			break

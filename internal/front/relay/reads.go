@@ -71,6 +71,11 @@ func (b *Batch) endReads(report Report, items []byte) {
 
 func isEvaluated(r *request.Request) bool { return r.Query.Kind() == command.Evaluated }
 
+// isJoined reports whether r is a transaction's reads, which cannot be joined with others again.
+func isJoined(r *request.Request) bool {
+	return isEvaluated(r) && r.Query.Call().Number() == syntax.Joined.Number
+}
+
 // joinEvaluated is [joinReads] for reads of which some are in the general form.
 func joinEvaluated(reads []*request.Request) *request.Request {
 	queries := make([]command.Query, len(reads))

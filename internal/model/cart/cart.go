@@ -6,9 +6,11 @@
 //	{carts:N}:order:NAME     the record: its state, a space, and the parts as JSON
 //	{carts:N}:open:NAME      there while the record is open; its value is RefundWanted, or empty
 //	{carts:N}:data:NAME      the seller's data, if there is any
+//	{carts:N}:refund:NAME    there from a refund that has found no cart, until a cart of that name is opened
 //	{carts:N}:unfinished     a sorted set of the carts that are open or refunding, in the order in which they became so
 //	{carts:N}:outbox         a stream of results
 //	{tag}/cart:NAME          a part's mark: lock, sold, void or refunded
+//	{tag}/cart:NAME:ended    the places of the part's items whose pools were made anew between its lock and its sale, if any were
 //	verdict/cart:NAME:{tag}  a note, which expires. It names the other parts, and tells a key that was deleted from one that was lost
 //
 // Gateways of 1b9dac7c change the record, the open key, marks and notes with a script of their own, so those keep its forms.
@@ -80,6 +82,9 @@ func (l List) Open(name string) string { return string(l) + ":open:" + name }
 // Data returns the key of a cart's data.
 func (l List) Data(name string) string { return string(l) + ":data:" + name }
 
+// EarlyRefund returns the key that says that a cart is to be refunded, should it begin.
+func (l List) EarlyRefund(name string) string { return string(l) + ":refund:" + name }
+
 // Unfinished returns the key of the sorted set.
 func (l List) Unfinished() string { return string(l) + ":unfinished" }
 
@@ -88,6 +93,9 @@ func (l List) Outbox() string { return string(l) + ":outbox" }
 
 // Mark returns the key of a part's mark.
 func Mark(tag, name string) string { return tag + "/cart:" + name }
+
+// EndedPools returns the key that lists a part's pools which had ended when it was sold.
+func EndedPools(tag, name string) string { return Mark(tag, name) + ":ended" }
 
 // Note returns the key of the note beside a mark or a record.
 func Note(tag, name string) string { return "verdict/cart:" + name + ":" + tag }

@@ -17,8 +17,8 @@ import (
 type cartWaiter struct {
 	server     *Server
 	name       string
-	largeLooks turns // its connection's
-	tooLarge   bool  // the latest read has shown that the cart is not small
+	largeLooks turns       // its connection's
+	small      *cart.Watch // nil until the record is known to be small
 }
 
 const (
@@ -41,13 +41,8 @@ func (t turns) give() { <-t }
 
 // await looks at least once. It goes on until the cart has a result, or block has passed.
 func (w *cartWaiter) await(block time.Duration, unblock <-chan struct{}) cart.State {
-	watch, began := cart.NewWatch(w.name, ""), time.Now()
-	for {
-		w.tooLarge = false
-		state := watch.Look(w.readSmall)
-		if w.tooLarge {
-			state = w.lookAtLarge()
-		}
+	for began := time.Now(); ; {
+		state := w.look()
 		waited := time.Since(began)
 		if state != cart.Pending || waited >= block || w.server.Stopping.Load() {
 			return state
@@ -58,6 +53,33 @@ func (w *cartWaiter) await(block time.Duration, unblock <-chan struct{}) cart.St
 			return state
 		}
 	}
+}
+
+// look first asks for the record's size, since a proxy fetches a value even if the read has no room for it.
+func (w *cartWaiter) look() cart.State {
+	if w.small == nil {
+		r := w.request(command.NewQuery(nil, command.Facts), markRoom, cart.ListOf(w.name).Record(w.name))
+		w.run([]*request.Request{r})
+		switch record := r.Items.First(); {
+		case front.ReadFailure(r) != "" || record.Version == 0:
+			return cart.Pending
+		case record.Size > smallRecord:
+			return w.lookAtLarge()
+		}
+		w.small = cart.NewWatch(w.name, "")
+	}
+	manyParts := false
+	state := w.small.Look(func(keys [][]string) [][]string {
+		manyParts = len(keys) > 1+cart.FewParts
+		if manyParts {
+			return nil
+		}
+		return w.read(keys, 2*smallRecord)
+	})
+	if manyParts {
+		return w.lookAtLarge()
+	}
+	return state
 }
 
 func (w *cartWaiter) lookAtLarge() cart.State {
@@ -71,35 +93,35 @@ func (w *cartWaiter) lookAtLarge() cart.State {
 	return cart.NewWatch(w.name, "").Look(func(keys [][]string) [][]string { return w.read(keys, 2*cart.MaxParts) })
 }
 
-// readSmall is a [cart.Reader] that fails for a cart that is not small.
-func (w *cartWaiter) readSmall(keys [][]string) [][]string {
-	if len(keys) > 1+cart.FewParts {
-		w.tooLarge = true
-		return nil
+// request returns the read of some keys of one slot, by a query that has none yet.
+func (w *cartWaiter) request(q command.Query, room int, keys ...string) *request.Request {
+	for _, key := range keys {
+		q = q.With([]byte(key))
 	}
-	return w.read(keys, smallRecord)
+	q.SetLimit(room)
+	slot := cluster.Slot([]byte(keys[0]))
+	return &request.Request{Kind: request.Read, Group: cluster.GroupOf(slot, w.server.Groups), Slot: int16(slot), Query: q}
 }
 
-// read is a [cart.Reader] that has so much room for the record. It fetches no note, since each is as large as that.
-func (w *cartWaiter) read(keys [][]string, recordRoom int) (values [][]string) {
-	done, reqs := make(awaited, len(keys)), make([]*request.Request, len(keys))
-	for i, list := range keys {
-		q, room := command.NewQuery(nil, command.Values), recordRoom
-		if i > 0 {
-			q, room = command.NewMixed(nil, 1), markRoom
-		}
-		for _, key := range list {
-			q = q.With([]byte(key))
-		}
-		q.SetLimit(room)
-		reqs[i] = &request.Request{Kind: request.Read, Group: cluster.GroupOf(cluster.Slot([]byte(list[0])), w.server.Groups), Slot: front.NoSlot, Owner: done, Query: q}
+func (w *cartWaiter) run(reqs []*request.Request) {
+	done := make(awaited, len(reqs))
+	for _, r := range reqs {
+		r.Owner = done
 	}
 	w.server.backend.Submit(reqs)
 	for range reqs {
 		<-done
 	}
+}
+
+// read is a [cart.Reader] that has so much room for the record. It fetches no note, since each is as large as that.
+func (w *cartWaiter) read(keys [][]string, recordRoom int) (values [][]string) {
+	reqs := []*request.Request{w.request(command.NewQuery(nil, command.Values), recordRoom, keys[0]...)}
+	for _, list := range keys[1:] {
+		reqs = append(reqs, w.request(command.NewMixed(nil, 1), markRoom, list...))
+	}
+	w.run(reqs)
 	if front.ReadFailure(reqs[0]) != "" {
-		w.tooLarge = !reqs[0].Refused
 		return nil
 	}
 	const unread = "?"

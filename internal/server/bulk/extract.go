@@ -40,7 +40,7 @@ type line struct {
 	Base64 bool   `json:"base64,omitempty"`
 }
 
-// Add writes the keys of one group, in their order, each with the time that it had left.
+// Add writes the keys of one group, in their order but pools first, each with the time that it had left.
 func (x *Extract) Add(state *kv.State) error {
 	var keys []string
 	for key := range state.Names {
@@ -50,9 +50,17 @@ func (x *Extract) Add(state *kv.State) error {
 		}
 	}
 	slices.Sort(keys)
+	var pools, others []string
+	for _, key := range keys { // a cart is refunded only to a pool that is older than its mark
+		if state.Get([]byte(key)).Type == effect.Pool {
+			pools = append(pools, key)
+		} else {
+			others = append(others, key)
+		}
+	}
 	out := json.NewEncoder(x.Out)
 	out.SetEscapeHTML(false)
-	for _, key := range keys {
+	for _, key := range append(pools, others...) {
 		l, err := x.lineOf(state, key)
 		if err != nil {
 			return fmt.Errorf("%q: %w", key, err)
