@@ -1,0 +1,15 @@
+# suspect-14. A pending cart could not be refunded, and was sold afterwards
+
+**How it showed.** A confirm waited in a frozen proxy. Another gateway's refund got `BADCART`. The proxy woke, and the cart was sold for good.
+
+**Who found it.** A model that tested the suspected bugs, on real processes.
+
+**Cause.** The refund of an absent cart left no trace.
+
+**Fix.** From level 12 on, it leaves `{carts:N}:refund:NAME`. A cart that begins under that name takes it as a wish for a refund, and so is refunded as soon as it is sold. The reply is still `BADCART`, and says so.
+
+**Not chosen.** Recording the cart as `void` would be false for one that was sold and deleted long ago. Replying 1 would leave the caller with `pending` for ever after a wrong name.
+
+**Cost.** This is the only error that has an effect. The key stays if no cart ever comes. At the memory limit the refund gets `OOM`. TestAStockClientSellsAndRefundsACart refunded an absent cart and then sold it, so that refund now has another name.
+
+**Tests.** TestARefundThatOvertakesItsConfirmHolds fails without the fix. The model's script ends with `refunded`.
