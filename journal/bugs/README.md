@@ -589,3 +589,13 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [removed-1. A removed voter made a majority, so a cut-off node waited](removed-1-a-removed-voter-made-a-majority.md)
 - [fate-1. A proxy answers `FATE` with `unknown` for a group without a leader](fate-1-a-proxy-says-unknown-of-a-group-without-a-leader.md) **open**
 - [distance-1. A leader's freeze passed for distance, and late writes ran](distance-1-a-freeze-passed-for-distance.md)
+- [cart-1. Pipelined `CART WAIT`s killed a node or a proxy](cart-1-pipelined-waits-killed-a-node.md)
+- [wire-9. A reader's transactions were logged, and stopped every hold](wire-9-a-readers-transactions-were-logged.md)
+- [types-10. Each replica kept its last large reply](types-10-each-replica-kept-its-last-reply.md)
+- [input-3. An outbox's consumer passed the memory limit without bound](input-3-an-outboxs-consumer-passed-the-limit.md)
+- [cart-4. A refund oversold a pool that was made anew](cart-4-a-refund-oversold-a-later-pool.md)
+- [shop-2. A sold cart was called `void` once it had been deleted](shop-2-a-deleted-cart-was-called-void.md) **open** in part
+- [suspect-14. A pending cart could not be refunded, and was sold afterwards](suspect-14-a-cart-was-sold-after-its-refund.md)
+- [cart-2. Carts that waited for a dead group stopped all others](cart-2-carts-of-a-dead-group-stopped-all.md)
+- [cart-5. One `ZADD` stopped a list's carts](cart-5-a-stray-score-stopped-a-list.md)
+- [input-5. A step that failed stopped its list, and results were dropped](input-5-a-failing-step-stopped-a-list.md)
