@@ -137,7 +137,7 @@ func archive(c *cluster) {
 	}
 	for i, groups := range []int{c.record.Groups, c.record.Groups, 7} {
 		empty()
-		out := c.mustRun("restore", place, "--until", times[i].Format(time.RFC3339Nano), "--groups", fmt.Sprint(groups), "--nodes", peers)
+		out := c.mustRun("restore", place, "--until", c.reachable(place, times[i]), "--groups", fmt.Sprint(groups), "--nodes", peers)
 		c.ready(c.members...)
 		regrouped := groups != c.record.Groups
 		must(c.twin.ReadRestored(cutIn(out), times[i], regrouped))
@@ -149,10 +149,22 @@ func archive(c *cluster) {
 	c.mustRun("init", "--groups", "3", "--nodes", peers)
 	c.ready(c.members...)
 	file := filepath.Join(c.dir, "data", "tags.jsonl")
-	notes, err := command("sh", "-c", `"$0" restore "$1" --until "$2" --tag 'twin*' --tag "$3" 2>&1 >"$4"`, c.binary, place, times[3].Format(time.RFC3339Nano), twin.HiddenTag, file)
+	notes, err := command("sh", "-c", `"$0" restore "$1" --until "$2" --tag 'twin*' --tag "$3" 2>&1 >"$4"`, c.binary, place, c.reachable(place, times[3]), twin.HiddenTag, file)
 	must(err)
 	c.mustRun("load", file)
 	must(c.twin.ReadLoaded(cutIn(notes), times[3]))
+}
+
+var namedCut = regexp.MustCompile(`to accept that, give --until (\S+Z)`)
+
+// reachable returns what an operator gives as --until: that time or, if a fault has left no cut near it, the one that restore names.
+func (c *cluster) reachable(place string, until time.Time) string {
+	text := until.Format(time.RFC3339Nano)
+	out, _ := exec.Command(c.binary, "restore", place, "--until", text, "--tag", "none").CombinedOutput()
+	if named := namedCut.FindSubmatch(out); named != nil {
+		return string(named[1])
+	}
+	return text
 }
 
 // awaitCut returns once the archive has a cut.

@@ -118,12 +118,18 @@ groups:
           summary: "The last whole backup is over 26 hours old. See why 'verdict backup' fails."
           runbook: docs/monitoring.md#verdictbackupisold
 
-      # A node that has restarted since the last cut says +Inf. An archive that is stopped on purpose alerts for a day.
+      # The age is +Inf before the first cut, and at a node that has restarted since the last. The alert keeps itself
+      # alive until there is a cut. If an archive is given up on purpose, take this rule out.
       - alert: VerdictArchiveIsBehind
-        expr: min(verdict_archive_age_seconds) > 60 and min(min_over_time(verdict_archive_age_seconds[1d])) <= 60
+        expr: >-
+          min(verdict_archive_age_seconds) > 60 and on () (
+            max(max_over_time(verdict_archive_wanted[1d])) == 1
+            or min(min_over_time(verdict_archive_age_seconds[1d])) < +Inf
+            or max(max_over_time(ALERTS{alertname="VerdictArchiveIsBehind", alertstate="firing"}[1d])))
+        for: 1m
         labels: {severity: ticket}
         annotations:
-          summary: "The archive's last cut is over a minute old, so a disaster would lose the writes since."
+          summary: "The archive has no cut from the last minute, so a disaster would lose the writes since."
           runbook: docs/monitoring.md#verdictarchiveisbehind
 
       - alert: VerdictNoBackup

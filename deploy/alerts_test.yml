@@ -99,6 +99,17 @@ tests:
       - {expr: 'count(ALERTS{alertname="VerdictArchiveIsBehind"})', eval_time: 5m, exp_samples: [{labels: '{}', value: 1}]}
       - {expr: 'count(ALERTS{alertname="VerdictArchiveIsBehind"})', eval_time: 7m, exp_samples: [{labels: '{}', value: 1}]}
 
+  - name: an archive that has never had a cut is noticed, and stays so for days after every node has restarted
+    interval: 1m
+    input_series:
+      - {series: 'verdict_archive_age_seconds{instance="n1"}', values: +Inf+0x3200 1 1 1}
+      - {series: 'verdict_archive_wanted{instance="n1"}', values: 0x9 1x9 0x3180 1 1 1}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="VerdictArchiveIsBehind"})', eval_time: 9m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="VerdictArchiveIsBehind",alertstate="firing"})', eval_time: 12m, exp_samples: [{labels: '{}', value: 1}]}
+      - {expr: 'count(ALERTS{alertname="VerdictArchiveIsBehind",alertstate="firing"})', eval_time: 53h, exp_samples: [{labels: '{}', value: 1}]}
+      - {expr: 'count(ALERTS{alertname="VerdictArchiveIsBehind"})', eval_time: 53h22m, exp_samples: []}
+
   - name: a cluster that has never been backed up gets a ticket after a day
     interval: 1m
     input_series:

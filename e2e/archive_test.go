@@ -2,8 +2,10 @@ package e2e
 
 import (
 	"bufio"
+	"context"
 	"encoding/json"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -21,6 +23,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/network/auth"
 	"github.com/tallyhoe/verdict/internal/network/certs"
 	"github.com/tallyhoe/verdict/internal/server"
+	"github.com/tallyhoe/verdict/internal/server/archiver"
 	"github.com/tallyhoe/verdict/internal/server/backup"
 )
 
@@ -119,8 +122,8 @@ func TestARestoreUntilATimeUndoesAMistake(t *testing.T) {
 	refusal := c.decided("CANCEL", "seat", cancelled)
 	o.run("config", "set", "retention", "7m")
 	cut := a.catchUp()
-	eventually(t, "the cut's date is past", func() bool { return time.Now().UnixMilli() > cut.Found })
-	until := time.Now()
+	until := time.UnixMilli(cut.Found + 1)
+	eventually(t, "the cut's date is past", func() bool { return time.Now().After(until) })
 	c.commit(mistake, "DEL", "seat")
 	a.catchUp()
 	a.catchUp() // whose survey has told every node of the one before
@@ -177,6 +180,8 @@ func TestAnArchiveTakesANewBaseWhenEntriesAreGone(t *testing.T) {
 	a := o.archive(dir)
 	a.catchUp()
 	a.kill()
+	must(t, o.Node("n1").Restart()) // which forgets that an archive needs its logs
+	must(t, o.WaitReady(bounded(t)))
 	c, large := dial(t, o.Node("n1").Addr), strings.Repeat("x", 512<<10)
 	for i := range 40 { // several times the log's budget
 		c.store("seat", fmt.Sprint(i, large))
@@ -189,6 +194,78 @@ func TestAnArchiveTakesANewBaseWhenEntriesAreGone(t *testing.T) {
 	o.run("archive", "--verify", dir)
 	same(t, o.restoreArchive(dir).served("GET", "seat"), "ann")
 	operate(t, local.Config{Nodes: 1, Groups: 2}).refuses("a place of its own", "archive", dir)
+}
+
+func TestANodeKeepsABurstThatAnArchiveHasNotRead(t *testing.T) {
+	t.Parallel()
+	untimed(t)
+	o, dir := operate(t, local.Config{Nodes: 1, Groups: 2}), t.TempDir()
+	a := o.archive(dir)
+	first := a.catchUp()
+	a.kill()
+	c, large := dial(t, o.Node("n1").Addr), strings.Repeat("x", 512<<10)
+	for i := range 40 { // several times what is kept for a lagging member
+		c.store("seat", fmt.Sprint(i, large))
+	}
+	a = o.archive(dir)
+	same(t, a.catchUp().Base.Name, first.Base.Name)
+	same(t, a.logged("no replica has the next entries"), false)
+}
+
+func TestAnArchiveCopiesOnlyTheGroupThatHasLostEntries(t *testing.T) {
+	t.Parallel()
+	untimed(t)
+	o, dir := operate(t, local.Config{Nodes: 1, Groups: 3}), t.TempDir()
+	c, a := dial(t, o.Node("n1").Addr), o.archive(dir)
+	first := a.catchUp()
+	a.kill()
+	c.store(keyIn(o.Cluster, 0), "ann")
+	c.store(keyIn(o.Cluster, 1), "bob")
+
+	// This archiver is told that group 1's log lacks its next entry.
+	cuts, told := make(chan archive.Cut, 1), false
+	cfg := archiver.Config{Store: archiver.Folder(dir), Every: 200 * time.Millisecond, BaseEvery: time.Hour, Keep: time.Hour, Logger: slog.New(slog.DiscardHandler)}
+	cfg.Ask = func(ctx context.Context, _, verb string, arg, reply any) error {
+		err := o.askFirst(ctx, verb, arg, reply)
+		if found, ok := reply.(*server.ArchiveFindings); ok && err == nil && !told {
+			told = true
+			found.Holdings[slices.IndexFunc(found.Holdings, func(h archive.Holding) bool { return h.Group == 1 })].Follows = false
+		}
+		return err
+	}
+	ctx, stop := context.WithCancel(bounded(t))
+	cfg.Stored = func(cut archive.Cut) {
+		if ctx.Err() == nil {
+			cuts <- cut
+			stop()
+		}
+	}
+	must(t, archiver.Run(ctx, cfg))
+	same(t, len(cuts), 1)
+	base := (<-cuts).Base
+	same(t, fmt.Sprint(base.Name, len(base.Patches)), fmt.Sprint(first.Base.Name, 1))
+	o.run("archive", "--verify", dir)
+	restored := o.restoreArchive(dir)
+	same(t, fmt.Sprint(restored.served("GET", keyIn(o.Cluster, 0)), restored.served("GET", keyIn(o.Cluster, 1))), "annbob")
+}
+
+func TestNothingIsRestoredBesideItsCluster(t *testing.T) {
+	t.Parallel()
+	untimed(t)
+	for _, secure := range []bool{false, true} { // a secure node does not say who it is to a command without its keys
+		o, dir, file := operate(t, local.Config{Nodes: 1, Groups: 1, Secure: secure}), t.TempDir(), filepath.Join(t.TempDir(), "backup")
+		o.archive(dir).catchUp()
+		o.run("backup", file)
+		n := newLoneNode(t)
+		n.start(t)
+		for _, source := range []string{dir, file, "-"} {
+			_, said, err := pipeThrough(t, []byte(textOf(t, file)), "restore", source, "--addr", n.addr)
+			if err == nil || !strings.Contains(said, "still answers at "+o.Node("n1").Addr) {
+				t.Errorf("restoring %s: %v: %s", source, err, said)
+			}
+		}
+		exitsWith(t, "no cluster yet", "status", "--addr", n.addr)
+	}
 }
 
 func TestAnArchiveOutlastsItsStoreAndPrunes(t *testing.T) {
@@ -239,6 +316,7 @@ func TestAnArchiveOfASecureClusterNeedsAnAdmin(t *testing.T) {
 			t.Errorf("a writer's %s got %v", verb, err)
 		}
 	}
+	exitsWith(t, "NOPERM", append([]string{"archive", t.TempDir(), "--addr", o.Node("n1").Addr}, access.Flags()...)...)
 	same(t, o.restoreArchive(dir).served("GET", "seat"), "ann")
 }
 

@@ -140,6 +140,16 @@ func countersBackedUp(o operator, meddle func(ask backup.Ask)) (h backup.Header,
 	path := filepath.Join(t.TempDir(), "backup")
 	must(t, os.WriteFile(path, file.Bytes(), 0o600))
 	same(t, o.backupIsApart("--verify", path), h.Apart != "")
+	if h.Apart != "" {
+		n := newLoneNode(t)
+		n.start(t)
+		for _, args := range [][]string{{path}, {"-"}, {path, "--tag", "*"}} {
+			_, said, err := pipeThrough(t.(*testing.T), file.Bytes(), append([]string{"restore", "--beside-old", "--addr", n.addr}, args...)...)
+			if err == nil || !strings.Contains(said, "give --accept-apart") {
+				t.Errorf("restore %v: %v: %s", args, err, said)
+			}
+		}
+	}
 	o.Close()
 	restored := operate(t, local.Config{Nodes: 1, Groups: groups, Backup: path})
 	for g := range cluster.GroupID(groups) {

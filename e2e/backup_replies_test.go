@@ -47,6 +47,6 @@ func TestABackupAmidLargeRepliesIsMadeAndFitsOnALikeNode(t *testing.T) {
 	for _, path := range paths {
 		n := newLoneNode(t)
 		n.start(t, flags...)
-		output(t, "", binary(t), "restore", path, "--addr", n.addr)
+		output(t, "", binary(t), "restore", path, "--beside-old", "--addr", n.addr)
 	}
 }

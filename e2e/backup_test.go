@@ -186,7 +186,7 @@ func TestBadRestoreWritesNothing(t *testing.T) {
 	o, path := operate(t, local.Config{Nodes: 1}), filepath.Join(t.TempDir(), "backup")
 	dial(t, o.Node("n1").Addr).store("seat", "ann")
 	o.run("backup", path)
-	o.refuses("only onto empty nodes", "restore", path)
+	o.refuses("only onto empty nodes", "restore", path, "--beside-old")
 
 	n := newLoneNode(t)
 	n.start(t)
@@ -198,9 +198,9 @@ func TestBadRestoreWritesNothing(t *testing.T) {
 	} {
 		must(t, os.WriteFile(path+".bad", []byte(data), 0o600))
 		exitsWith(t, why, "backup", "--verify", path+".bad")
-		exitsWith(t, why, "restore", path+".bad", "--addr", n.addr)
+		exitsWith(t, why, "restore", path+".bad", "--beside-old", "--addr", n.addr)
 	}
-	exitsWith(t, "need as many nodes", "restore", path, "--addr", n.addr, "--replicas", "3")
+	exitsWith(t, "need as many nodes", "restore", path, "--beside-old", "--addr", n.addr, "--replicas", "3")
 
 	// A node that has not been sent its groups refuses to be founded.
 	c := dial(t, n.addr)
@@ -208,7 +208,7 @@ func TestBadRestoreWritesNothing(t *testing.T) {
 	same(t, strings.Contains(fmt.Sprint(c.do("VERDICT", "restore-found", c.do("VERDICT", "restore-plan", plan))), "lacks group 0"), true)
 
 	exitsWith(t, "no cluster yet", "status", "--addr", n.addr)
-	same(t, strings.Contains(output(t, "", binary(t), "restore", path, "--addr", n.addr), "get EXPIRED until"), true)
+	same(t, strings.Contains(output(t, "", binary(t), "restore", path, "--beside-old", "--addr", n.addr), "get EXPIRED until"), true)
 	same(t, c.served("GET", "seat"), "ann")
 }
 

@@ -468,7 +468,7 @@ func TestARestoreThatInitFinishesRepairsCarts(t *testing.T) {
 	to := []string{"--addr", nodes[(last+1)%3].addr, "--nodes", strings.Join(peers, ",")}
 	snapshots := filepath.Join(nodes[last].data, "snapshots")
 	must(t, os.Rename(snapshots, snapshots+".away"))
-	exitsWith(t, "run init again", append([]string{"restore", path}, to...)...)
+	exitsWith(t, "run init again", append([]string{"restore", path, "--beside-old"}, to...)...)
 	stopped[last]()
 	must(t, os.Rename(snapshots+".away", snapshots))
 	nodes[last].start(t, "--name", fmt.Sprint("n", last))

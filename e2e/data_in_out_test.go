@@ -50,13 +50,13 @@ func TestABackupGoesThroughPipes(t *testing.T) {
 	flipped := bytes.Clone(stream)
 	flipped[len(flipped)/2]++
 	for name, bad := range map[string][]byte{"empty": nil, "cut short": stream[:len(stream)-1], "changed": flipped, "longer": append(stream[:len(stream):len(stream)], 0)} {
-		for _, args := range [][]string{{"backup", "--verify", "-"}, {"restore", "-", "--addr", n.addr}} {
+		for _, args := range [][]string{{"backup", "--verify", "-"}, {"restore", "-", "--beside-old", "--addr", n.addr}} {
 			if _, said, err := pipeThrough(t, bad, args...); err == nil || !strings.Contains(said, "not a usable backup") {
 				t.Errorf("%v of a stream that is %s: %v: %s", args, name, err, said)
 			}
 		}
 	}
-	if _, said, err := pipeThrough(t, stream, "restore", "-", "--addr", n.addr); err != nil {
+	if _, said, err := pipeThrough(t, stream, "restore", "-", "--beside-old", "--addr", n.addr); err != nil {
 		t.Fatalf("restore -: %v: %s", err, said)
 	}
 	c := dial(t, n.addr)

@@ -45,7 +45,7 @@ func TestInitAfterAFailedRestoreFoundsNoEmptyCluster(t *testing.T) {
 		return string(out), err
 	}
 	must(t, os.RemoveAll(filepath.Join(nodes[first].data, "snapshots"))) // so that it cannot write one
-	advice, err := verdict("restore", path)
+	advice, err := verdict("restore", path, "--beside-old")
 	if t.Logf("restore says: %s", advice); err == nil {
 		t.Fatal("the restore did not fail")
 	}
@@ -60,7 +60,7 @@ func TestInitAfterAFailedRestoreFoundsNoEmptyCluster(t *testing.T) {
 
 	said, err := verdict("init")
 	if t.Logf("init says: %s", said); err != nil {
-		_, err = verdict("restore", path)
+		_, err = verdict("restore", path, "--beside-old")
 		must(t, err)
 	}
 	c := dial(t, asked.addr)

@@ -66,7 +66,7 @@ func TestEverythingWorksThroughOneForwardedPort(t *testing.T) {
 				n.start(t, "--name", name, "--advertise-addr", newLoneNode(t).addr)
 				port, peers = n.addr, append(peers, n.peer)
 			}
-			run("", "restore", path, "--nodes", strings.Join(peers, ","), "--replicas", "1")
+			run("", "restore", path, "--beside-old", "--nodes", strings.Join(peers, ","), "--replicas", "1")
 			for g := range cluster.GroupID(4) {
 				run("3", "get", keyIn(c, g))
 			}

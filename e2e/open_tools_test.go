@@ -54,9 +54,9 @@ func TestARestoreRefusesDataThatDoesNotFit(t *testing.T) {
 			t.Parallel()
 			n := newLoneNode(t)
 			n.start(t, flags...)
-			exitsWith(t, why, "restore", large, "--addr", n.addr)
+			exitsWith(t, why, "restore", large, "--beside-old", "--addr", n.addr)
 			exitsWith(t, "no cluster yet", "status", "--addr", n.addr)
-			output(t, "", binary(t), "restore", small, "--addr", n.addr)
+			output(t, "", binary(t), "restore", small, "--beside-old", "--addr", n.addr)
 		})
 	}
 }

@@ -22,7 +22,7 @@ func TestARestoreKeepsTheReplicasAndTheLeadersZone(t *testing.T) {
 		n.start(t, "--name", name, "--zone", name)
 		peers, addr = append(peers, n.peer), n.addr
 	}
-	out := mustRun(t, "restore", backup, "--json", "--addr", addr, "--nodes", strings.Join(peers, ","))
+	out := mustRun(t, "restore", backup, "--beside-old", "--json", "--addr", addr, "--nodes", strings.Join(peers, ","))
 	_, m, _ := strings.Cut(out, `"map":`)
 	expectText(t, []byte(m), `"replicas":3`)
 	expectText(t, []byte(m), `"leader_zone":"b"`)

@@ -142,12 +142,12 @@ func TestAStreamIsRestoredToMoreGroups(t *testing.T) {
 		input        []byte
 		groups, want string
 	}{{stream, "1025", "1 to 1024 groups"}, {stream, "-1", "1 to 1024 groups"}, {stream[:len(stream)-1], "9", "not a usable backup"}} {
-		_, said, err := pipeThrough(t, try.input, "restore", "-", "--groups", try.groups, "--addr", n.addr)
+		_, said, err := pipeThrough(t, try.input, "restore", "-", "--beside-old", "--groups", try.groups, "--addr", n.addr)
 		if err == nil || !strings.Contains(said, try.want) {
 			t.Errorf("--groups %s: %v: %s", try.groups, err, said)
 		}
 	}
-	out, said, err := pipeThrough(t, stream, "restore", "-", "--groups", "9", "--addr", n.addr)
+	out, said, err := pipeThrough(t, stream, "restore", "-", "--beside-old", "--groups", "9", "--addr", n.addr)
 	if err != nil || !strings.Contains(string(out), "groups: 9") {
 		t.Fatalf("%v: %s%s", err, out, said)
 	}

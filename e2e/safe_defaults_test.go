@@ -65,7 +65,7 @@ func TestNoClusterIsFoundedWithATimeoutThatItsLinksCannotKeep(t *testing.T) {
 	}
 	flags := []string{"--addr", addr, "--nodes", strings.Join(peers, ","), "--groups", "1"}
 	exitsWith(t, "election-timeout must be at least", append([]string{"init"}, flags...)...)
-	exitsWith(t, "election-timeout must be at least", append([]string{"restore", backup}, flags...)...)
+	exitsWith(t, "election-timeout must be at least", append([]string{"restore", backup, "--beside-old"}, flags...)...)
 	mustRun(t, append([]string{"init", "--election-timeout", "10s"}, flags...)...)
 }
 

@@ -69,12 +69,12 @@ func (d *disaster) strike() {
 }
 
 // succeed restores a file onto one new node, which takes over the peer address of old.
-func succeed(t *testing.T, old *local.Node, path string) (_ loneNode, says string) {
+func succeed(t *testing.T, old *local.Node, path string, flags ...string) (_ loneNode, says string) {
 	old.Kill()
 	n := newLoneNode(t)
 	n.peer = old.Peer
 	n.start(t)
-	return n, output(t, "", binary(t), "restore", path, "--addr", n.addr)
+	return n, output(t, "", binary(t), append([]string{"restore", path, "--addr", n.addr}, flags...)...)
 }
 
 // expectStoppedBySuccessor waits for n's process to end, as one that must not be started again.
@@ -186,7 +186,7 @@ func TestAnOrdinaryRestoreStopsNoNodeOfTheClusterThatItCopies(t *testing.T) {
 	t.Parallel()
 	o, path := operate(t, local.Config{Groups: 1}), filepath.Join(t.TempDir(), "backup")
 	o.run("backup", path)
-	succeed(t, o.Node("n1"), path)
+	succeed(t, o.Node("n1"), path, "--beside-old")
 	for _, n := range o.Running() {
 		eventually(t, n.Name+" meets the copy", func() bool { return strings.Contains(n.Tail(1000), "belong to different clusters") })
 	}

@@ -362,7 +362,7 @@ func TestAShowIsTakenFromAnArchiveOrABackupAndLoadedAgain(t *testing.T) {
 	o.run("backup", file)
 	cut := a.catchUp()
 	eventually(t, "the cut's date is past", func() bool { return time.Now().UnixMilli() > cut.Found })
-	until := time.Now().Format(time.RFC3339Nano)
+	until := time.UnixMilli(cut.Found).Format(time.RFC3339Nano)
 
 	for _, source := range [][]string{{dir, "--until", until}, {file}} {
 		o.says("9 keys deleted", "delete", "--match", "*{gig:*", "--yes")

@@ -24,6 +24,7 @@ func init() {
 until stopped. Each second it marks a cut: an instant to which 'verdict restore PLACE'
 can return all groups. Run again, it goes on where it stopped. Of two archivers for
 one PLACE, one stands by. With --json, it prints each cut once that is stored.
+It exits with 1 if the cluster or the store goes on refusing it.
 
 A bucket needs $AWS_ACCESS_KEY_ID and $AWS_SECRET_ACCESS_KEY, and may need
 $AWS_REGION and $AWS_ENDPOINT_URL.`,

@@ -31,7 +31,8 @@ before the backup began. The command must be able to reach every node's client p
 With - for FILE it writes to standard output, or verifies standard input.
 
 The exit status is 3 if FILE is whole, but its groups are from different instants. Its
-restore can then have half-sold carts. Keep it until another backup exits with 0.
+restore can then have half-sold carts, and needs --accept-apart. Keep it until another
+backup exits with 0.
 --verify gives the status with which FILE was made.
 
 --salvage is the last resort for a cluster that has lost the majority of its placement

@@ -23,11 +23,12 @@ is taken from the backup. With - for FILE it reads standard input; damage is the
 on the way, but still before any node has written anything.
 
 Given an archive's folder or s3://BUCKET/PREFIX, it restores the last cut, or the last
-that was found by --until. It then needs memory for one copy of all the data,
-and refuses while a node of the old cluster answers.
+that was found by --until. It refuses a cut that is far short of that time, and says how
+to name it. It needs memory for one copy of all the data.
 
-Stop the old cluster first. Writes made after the backup are lost, and their request
-IDs get EXPIRED. So do new IDs for a minute, or the backup's id-lead, since they look the same.
+Stop the old cluster first: a restore refuses while one of its nodes may be answering.
+Writes made after the backup are lost, and their request IDs get EXPIRED.
+So do new IDs for a minute, or the backup's id-lead, since they look the same.
 
 With another number of groups, keys keep their versions and the time that they had
 left, but no outcome is kept: every request ID of the old cluster gets EXPIRED.
@@ -42,7 +43,7 @@ a new one stops for good. The restore of an ordinary backup stops nothing.`,
 	var req server.InitRequest
 	addFoundingFlags(cmd, &req)
 	cmd.Flags().IntVar(&req.Groups, "groups", 0, "consensus groups (default: as in the backup)")
-	choice := addArchiveFlags(cmd)
+	choice := addRestoreFlags(cmd)
 	tags := cmd.Flags().StringArray("tag", nil, "found nothing, but print the keys whose tag matches this `pattern`, for 'verdict load'; may be repeated")
 
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -69,27 +70,31 @@ a new one stops for good. The restore of an ordinary backup stops nothing.`,
 	root.AddCommand(cmd)
 }
 
-func restoreFrom(cmd *cobra.Command, r *remote, path string, choice *archiveChoice, req server.InitRequest) (backup.Summary, *server.FoundingPlan, error) {
+func restoreFrom(cmd *cobra.Command, r *remote, path string, choice *restoreChoice, req server.InitRequest) (backup.Summary, *server.FoundingPlan, error) {
 	progress := groupProgress(cmd, "sent")
+	accept := func(h backup.Header) error { return choice.accept(cmd.Context(), *r, h) }
 	if archiver.IsArchive(path) {
 		state, err := choice.replay(cmd.Context(), *r, path)
 		if err != nil {
 			return backup.Summary{}, nil, fmt.Errorf("%s cannot be restored: %w", path, err)
 		}
 		defer state.Close()
-		return backup.RestoreStream(cmd.Context(), r.adminAt, state, req, progress)
+		return backup.RestoreStream(cmd.Context(), r.adminAt, state, req, accept, progress)
 	}
-	if *choice != (archiveChoice{}) {
-		return backup.Summary{}, nil, fmt.Errorf("--until and --beside-old need an archive, and %s is not a folder or a bucket", path)
+	if !choice.until.IsZero() {
+		return backup.Summary{}, nil, fmt.Errorf("--until needs an archive, and %s is not a folder or a bucket", path)
 	}
 	if path == "-" {
-		return backup.RestoreStream(cmd.Context(), r.adminAt, cmd.InOrStdin(), req, progress)
+		return backup.RestoreStream(cmd.Context(), r.adminAt, cmd.InOrStdin(), req, accept, progress)
 	}
 	f, err := backup.Open(path)
 	if err != nil {
 		return backup.Summary{}, nil, err
 	}
 	defer f.Close()
+	if err := accept(f.Header); err != nil {
+		return f.Summary, nil, fmt.Errorf("%s cannot be restored: %w", path, err)
+	}
 	c, err := f.Restore(cmd.Context(), r.adminAt, req, progress)
 	return f.Summary, c, err
 }

@@ -5,22 +5,27 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tallyhoe/verdict/internal/server"
 	"github.com/tallyhoe/verdict/internal/server/archiver"
+	"github.com/tallyhoe/verdict/internal/server/backup"
 )
 
-// An archiveChoice holds the flags of restore that only an archive has.
-type archiveChoice struct {
-	until     time.Time
-	besideOld bool
+// A restoreChoice holds the flags that say what may be restored.
+type restoreChoice struct {
+	until       time.Time
+	besideOld   bool
+	acceptApart bool
 }
 
-func addArchiveFlags(cmd *cobra.Command) *archiveChoice {
-	c := new(archiveChoice)
+func addRestoreFlags(cmd *cobra.Command) *restoreChoice {
+	c := new(restoreChoice)
 	cmd.Flags().Func("until", "restore an archive to its last cut by this `time`, such as 2030-05-01T10:00:00Z", func(text string) (err error) {
 		c.until, err = time.Parse(time.RFC3339, text)
 		if err != nil || c.until.IsZero() {
@@ -30,12 +35,15 @@ func addArchiveFlags(cmd *cobra.Command) *archiveChoice {
 	})
 	// --beside-old restores without stopping the sale. It is off because two clusters can sell one seat, and execute one ID.
 	// Give it for a drill. See journal/245-a-continuous-backup.md.
-	cmd.Flags().BoolVar(&c.besideOld, "beside-old", false, "restore an archive though its cluster still answers; no gateway may then use the new one")
+	cmd.Flags().BoolVar(&c.besideOld, "beside-old", false, "restore though the old cluster still answers, or may; no gateway may then use the new one")
+	// --accept-apart restores a backup that is not of one instant. It is off because that can tear carts.
+	// Give it if there is no better backup. See journal/450-an-archive-that-says-when-it-fails.md.
+	cmd.Flags().BoolVar(&c.acceptApart, "accept-apart", false, "restore a backup that exited with 3, though its groups are from different instants")
 	return c
 }
 
 // replay returns the chosen cut as a backup.
-func (c *archiveChoice) replay(ctx context.Context, r remote, place string) (io.ReadCloser, error) {
+func (c *restoreChoice) replay(ctx context.Context, r remote, place string) (io.ReadCloser, error) {
 	store, err := archiver.OpenStore(place)
 	if err != nil {
 		return nil, err
@@ -44,10 +52,8 @@ func (c *archiveChoice) replay(ctx context.Context, r remote, place string) (io.
 	if err != nil {
 		return nil, err
 	}
-	if !c.besideOld {
-		if err := r.checkStopped(ctx, point.Cluster, point.Addrs); err != nil {
-			return nil, err
-		}
+	if err := c.accept(ctx, r, backup.Header{Cluster: point.Cluster, Addrs: point.Addrs}); err != nil { // before the replay, which may take long
+		return nil, err
 	}
 	replayed, err := point.Replay(ctx)
 	if err != nil {
@@ -56,20 +62,44 @@ func (c *archiveChoice) replay(ctx context.Context, r remote, place string) (io.
 	return replayed.Backup(), nil
 }
 
-// checkStopped fails if a node at one of addrs says that it is in the named cluster.
-func (r remote) checkStopped(ctx context.Context, cluster string, addrs []string) error {
-	ctx, cancel := context.WithTimeout(ctx, 2*advertisedTimeout)
-	defer cancel()
+// accept fails if the backup with this header may not found a cluster. A salvage has ended its cluster, whatever still answers.
+func (c *restoreChoice) accept(ctx context.Context, r remote, h backup.Header) error {
+	if err := c.checkInstant(h); err != nil || c.besideOld || len(h.Ends) > 0 {
+		return err
+	}
 	probes, ctx := errgroup.WithContext(ctx)
-	for _, addr := range addrs {
-		one := r
-		one.addrs, one.cluster = []string{addr}, ""
-		probes.Go(func() error {
-			if found, _ := one.findCluster(ctx); found == cluster {
-				return fmt.Errorf("its cluster %s still answers at %s; stop all of its nodes, or see --beside-old", cluster, addr)
-			}
-			return nil
-		})
+	for _, addr := range h.Addrs {
+		probes.Go(func() error { return r.checkStopped(ctx, h.Cluster, addr) })
 	}
 	return probes.Wait()
+}
+
+func (c *restoreChoice) checkInstant(h backup.Header) error {
+	if h.Apart != "" && !c.acceptApart {
+		return fmt.Errorf("the backup's groups are from different instants, which can tear carts (%s); use another, or give --accept-apart", h.Apart)
+	}
+	return nil
+}
+
+// checkStopped fails if something takes a connection at addr, and does not show that it is outside the named cluster.
+func (r remote) checkStopped(ctx context.Context, cluster, addr string) error {
+	conn, err := (&net.Dialer{Timeout: 2 * advertisedTimeout}).DialContext(ctx, "tcp", addr)
+	if err != nil {
+		return nil
+	}
+	conn.Close()
+	r.addrs, r.cluster, r.timeout = []string{addr}, "", min(r.timeout, 10*time.Second)
+	found, err := r.findCluster(ctx)
+	if err != nil { // only this verb tells an empty node from a member that is starting
+		var status server.Status
+		err = r.admin(ctx, "status", nil, &status)
+		found = status.Cluster
+	}
+	switch {
+	case found == cluster:
+		return fmt.Errorf("its cluster %s still answers at %s; stop all of its nodes, or see --beside-old", cluster, addr)
+	case err != nil && !strings.Contains(err.Error(), "this node belongs to no cluster yet"):
+		return fmt.Errorf("something still answers at %s, where its cluster %s had a node, and does not say who it is (%v); stop all of the old nodes, or see --beside-old", addr, cluster, err)
+	}
+	return nil
 }

@@ -18,7 +18,7 @@ import (
 )
 
 // writeOutTags is restore with --tag. It asks no node anything.
-func writeOutTags(cmd *cobra.Command, path string, choice *archiveChoice, tags []string) error {
+func writeOutTags(cmd *cobra.Command, path string, choice *restoreChoice, tags []string) error {
 	if err := refuseFoundingFlags(cmd); err != nil {
 		return err
 	}
@@ -28,6 +28,9 @@ func writeOutTags(cmd *cobra.Command, path string, choice *archiveChoice, tags [
 		x.Tags = append(x.Tags, strings.TrimSuffix(strings.TrimPrefix(tag, "{"), "}"))
 	}
 	h, err := extractFrom(cmd, path, choice, &x)
+	if err == nil {
+		err = choice.checkInstant(h)
+	}
 	if err != nil {
 		return fmt.Errorf("%s cannot be read, so use none of the output: %w", path, err)
 	}
@@ -57,7 +60,7 @@ func refuseFoundingFlags(cmd *cobra.Command) (err error) {
 	return err
 }
 
-func extractFrom(cmd *cobra.Command, path string, choice *archiveChoice, x *bulk.Extract) (backup.Header, error) {
+func extractFrom(cmd *cobra.Command, path string, choice *restoreChoice, x *bulk.Extract) (backup.Header, error) {
 	if archiver.IsArchive(path) {
 		store, err := archiver.OpenStore(path)
 		if err != nil {

@@ -27,6 +27,8 @@ type ArchiveFindings struct {
 	Addrs    map[cluster.NodeID]string `json:"addrs"`
 	Level    cluster.Level             `json:"level"`
 	Settings cluster.Settings          `json:"settings"`
+	Layout   Layout                    `json:"layout"`
+	Version  uint64                    `json:"version"` // of the map that has that layout; 0 from an earlier release, which gives none
 
 	Tails  archive.Tails `json:"tails,omitempty"`  // a cut, if the next entries confirm it
 	Failed string        `json:"failed,omitempty"` // why there is none
@@ -46,12 +48,22 @@ type ArchiveRuns struct {
 	More bool
 }
 
+// LayoutOf returns what a restore is to keep of a cluster with so many nodes.
+// Too few replicas to survive a failure are no setting to keep, if the cluster merely lacked the nodes.
+func LayoutOf(replicas, nodes int, leaderZone string) Layout {
+	if replicas < 3 && replicas >= nodes {
+		replicas = 0
+	}
+	return Layout{Replicas: replicas, LeaderZone: leaderZone}
+}
+
 // An archiveSource gives an archiver the cluster's entries and cuts.
 type archiveSource struct {
 	*identity
 	calls   *caller
 	node    *node.Node
 	lastCut atomic.Pointer[time.Time]
+	wanted  atomic.Bool // an archiver has called on this process
 }
 
 func (a *archiveSource) mapOf(name string) (*cluster.Map, error) {
@@ -72,6 +84,7 @@ func (a *archiveSource) cut(ctx context.Context, req ArchiveSurvey) (ArchiveFind
 		return ArchiveFindings{}, err
 	}
 	f := ArchiveFindings{Holdings: a.survey(ctx, m, req), Addrs: map[cluster.NodeID]string{}, Level: m.CurrentLevel(), Settings: m.Settings}
+	f.Layout, f.Version = LayoutOf(m.Replicas, len(m.Nodes), m.LeaderZone), m.Version
 	for _, n := range m.Nodes {
 		f.Addrs[n.ID] = n.Addr
 	}
@@ -125,6 +138,7 @@ func callKept[Reply any](ctx context.Context, c *caller, n cluster.Node, verb st
 }
 
 func (a *archiveSource) answerSurvey(_ context.Context, req ArchiveSurvey) ([]archive.Holding, error) {
+	a.wanted.Store(true)
 	if req.Age > 0 {
 		at := time.Now().Add(-req.Age)
 		if last := a.lastCut.Load(); last == nil || at.After(*last) {
@@ -156,7 +170,8 @@ func (a *archiveSource) read(ctx context.Context, req ArchiveRead) (ArchiveRuns,
 	if err != nil {
 		return ArchiveRuns{}, err
 	}
-	if req.Node == a.self {
+	a.wanted.Store(true)
+	if req.Node == a.self || len(req.After) == 0 {
 		return a.readOwn(ctx, req)
 	}
 	n, ok := m.Node(req.Node)

@@ -47,7 +47,7 @@ func (s *server) Measure() admin.Measures {
 		m.Sum, m.Marks, m.Replicas, m.Trouble = s.node.Measure(), s.node.Marks(), s.node.Replicas(), s.node.Trouble()
 		m.Stopped = len(s.node.Stopped())
 		m.Room, m.BackedUp = s.node.Room(), s.cached().BackedUp
-		m.ArchiveAge = s.archives.age()
+		m.ArchiveAge, m.ArchiveWanted = s.archives.age(), s.archives.wanted.Load()
 	}
 	return m
 }

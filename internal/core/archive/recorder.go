@@ -13,7 +13,27 @@ type Base struct {
 	From  uint64            `json:"from"` // the first segment that may have an entry which the base lacks
 	Tie   cluster.ReplicaID `json:"tie"`  // the random number in its header
 	Level cluster.Level     `json:"level"`
-	Began int64             `json:"began_ms"` // since 1970, by the archiver's clock, as all times here
+	Began int64             `json:"began_ms"` // since 1970, by the cluster's clocks, as all times here
+
+	// Patches take the place of the groups that have had a gap since. The map is replaced, and never changed.
+	Patches map[cluster.GroupID]Patch `json:"patches,omitempty"`
+}
+
+// A Patch is a later copy of one group.
+type Patch struct {
+	Name string            `json:"name"`
+	Tie  cluster.ReplicaID `json:"tie"`
+}
+
+// Files returns the names of the base and of its patches.
+func (b Base) Files() (names []string) {
+	if b.Name != "" {
+		names = append(names, b.Name)
+	}
+	for _, g := range slices.Sorted(maps.Keys(b.Patches)) {
+		names = append(names, b.Patches[g].Name)
+	}
+	return names
 }
 
 // A Cut is an instant to which an archive can be restored: from Base, with the segments from Base.From to To.
@@ -29,7 +49,7 @@ type Cut struct {
 type Head struct {
 	Number uint64 `json:"number"` // of that segment; the first is 1
 	Tails  Tails  `json:"tails"`
-	Base   Base   `json:"base,omitzero"` // the latest, unless some group has had a gap since it was begun
+	Base   Base   `json:"base,omitzero"` // the latest, unless some group has had a gap since its copy was begun
 	Cut    Cut    `json:"cut,omitzero"`  // the latest
 }
 
@@ -40,21 +60,27 @@ const maxOpenCuts = 64
 // while a base is taken, since no log would keep them for that long.
 //
 // Invariants:
-//  1. Between two gaps, in whichever groups, each of a group's runs begins where the one before has ended.
-//  2. A cut's base was finished before the cut was asked for, so no group's copy is beyond the cut.
-//  3. No group has had a gap between the beginning of that base and the cut's confirmation.
+//  1. Between two of a group's gaps, each of its runs begins where the one before has ended.
+//  2. A cut's base, with its patches, was finished before the cut was asked for, so no group's copy is beyond the cut.
+//  3. No group has had a gap between the beginning of its copy and the cut's confirmation.
 type Recorder struct {
+	// Patching says that gaps in a minority of the groups are mended by copies of those alone.
+	Patching bool
+
 	head    Head             // of the segment that is being gathered
 	sources []cluster.NodeID // by group; 0 if none is known
-	gaps    int
-	open    []Cut // not yet confirmed, oldest first
+	gaps    []int            // by group, how many it has had
+	base    Base             // the latest, unless it is past mending
+	copied  []int            // gaps, as each group's copy in base was begun
+	copying []int            // gaps, as the last base was begun, finished or not
+	open    []Cut            // not yet confirmed, oldest first
 	runs    []Run
 	bytes   int
 }
 
 // NewRecorder goes on after the segment with the given head, which is zero for a new archive.
 func NewRecorder(groups int, last Head) *Recorder {
-	r := &Recorder{head: last, sources: make([]cluster.NodeID, groups)}
+	r := &Recorder{head: last, sources: make([]cluster.NodeID, groups), gaps: make([]int, groups), base: last.Base, copied: make([]int, groups)}
 	r.head.Number++
 	r.head.Tails = Tails{}
 	maps.Copy(r.head.Tails, last.Tails)
@@ -64,18 +90,18 @@ func NewRecorder(groups int, last Head) *Recorder {
 // A Mark is a recorder's state at the beginning of something that takes time.
 type Mark struct {
 	Head
-	gaps int
+	gaps []int
 }
 
 // Mark returns the present state.
 func (r *Recorder) Mark() Mark {
-	m := Mark{r.head, r.gaps}
+	m := Mark{r.head, slices.Clone(r.gaps)}
 	m.Tails = maps.Clone(m.Tails)
 	return m
 }
 
-// Route takes the answers to a survey that was begun at m. It returns the groups that have lost entries, and so need a new base.
-// Then all groups skip to the present: that base will have their unread entries, and a group that stayed behind could spoil it with a gap of its own.
+// Route takes the answers to a survey that was begun at m. It returns the groups that have lost entries, and so need a new copy.
+// If that takes a whole base, all groups skip to the present: that base will have their unread entries, and a group that stayed behind could spoil it with a gap of its own.
 func (r *Recorder) Route(m Mark, holdings []Holding) (gaps []cluster.GroupID) {
 	byGroup := map[cluster.GroupID][]Holding{}
 	for _, h := range holdings {
@@ -93,15 +119,37 @@ func (r *Recorder) Route(m Mark, holdings []Holding) (gaps []cluster.GroupID) {
 			}
 			r.sources[g], r.head.Tails[g] = source.Node, source.Applied
 			r.head.Base, r.open = Base{}, nil
-			r.gaps++
+			r.gaps[g]++
 		}
 	}
-	for g, at := range present {
-		if len(gaps) > 0 && at.Index > r.head.Tails[g].Index {
-			r.head.Tails[g] = at
+	if !r.mendable(r.copied) {
+		r.base = Base{}
+	}
+	if len(gaps) > 0 && r.base.Name == "" && !r.mendable(r.copying) {
+		for g, at := range present {
+			if at.Index > r.head.Tails[g].Index {
+				r.head.Tails[g] = at
+				r.gaps[g]++
+			}
 		}
 	}
 	return gaps
+}
+
+// brokenSince returns the groups that have had more gaps than these.
+func (r *Recorder) brokenSince(gaps []int) (groups []cluster.GroupID) {
+	for g := range r.gaps {
+		if gaps == nil || gaps[g] != r.gaps[g] {
+			groups = append(groups, cluster.GroupID(g))
+		}
+	}
+	return groups
+}
+
+// mendable reports whether copies that were begun after so many gaps are worth more than a new base.
+func (r *Recorder) mendable(gaps []int) bool {
+	broken := len(r.brokenSince(gaps))
+	return broken == 0 || r.Patching && 2*broken < len(r.gaps)
 }
 
 // Wanted returns the entries after which node should be read.
@@ -152,16 +200,55 @@ func (r *Recorder) confirm() {
 func (r *Recorder) Undecided() bool { return len(r.open) > 0 }
 
 // Unbroken reports whether every group has been read without a gap since m.
-func (r *Recorder) Unbroken(m Mark) bool { return m.gaps == r.gaps && len(m.Tails) == len(r.sources) }
+func (r *Recorder) Unbroken(m Mark) bool {
+	return slices.Equal(m.gaps, r.gaps) && len(m.Tails) == len(r.sources)
+}
 
-// SetBase takes a finished base that was begun at m, and reports whether it is of use.
+// BeginBase returns the mark of a base that is begun now. Every group must be being read; see [Recorder.Unbroken].
+func (r *Recorder) BeginBase() Mark {
+	r.copying = slices.Clone(r.gaps)
+	return r.Mark()
+}
+
+// Spoilt reports whether a base that was begun at m has had too many gaps to be of use.
+func (r *Recorder) Spoilt(m Mark) bool { return !r.mendable(m.gaps) }
+
+// SetBase takes a finished base that was begun at m, and reports whether it is of use. It may need patches.
 func (r *Recorder) SetBase(m Mark, b Base) bool {
-	if !r.Unbroken(m) {
+	if r.Spoilt(m) {
 		return false
 	}
-	r.head.Base = b
-	r.head.Base.From = m.Number
+	r.base, r.copied = b, slices.Clone(m.gaps)
+	r.base.From = m.Number
+	r.adoptBase()
 	return true
+}
+
+// NeedsPatches returns the groups that must be copied again before the base can bear a cut.
+func (r *Recorder) NeedsPatches() []cluster.GroupID {
+	if r.base.Name == "" {
+		return nil
+	}
+	return r.brokenSince(r.copied)
+}
+
+// SetPatch takes a finished copy of g that was begun at m, and reports whether it is of use.
+func (r *Recorder) SetPatch(m Mark, g cluster.GroupID, p Patch) bool {
+	if r.base.Name == "" || m.gaps[g] != r.gaps[g] {
+		return false
+	}
+	patches := map[cluster.GroupID]Patch{}
+	maps.Copy(patches, r.base.Patches)
+	patches[g] = p
+	r.base.Patches, r.copied[g] = patches, m.gaps[g]
+	r.adoptBase()
+	return true
+}
+
+func (r *Recorder) adoptBase() {
+	if len(r.NeedsPatches()) == 0 {
+		r.head.Base = r.base
+	}
 }
 
 // Bytes returns the size of the entries in the segment that is being gathered.

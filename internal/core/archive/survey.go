@@ -1,6 +1,8 @@
 package archive
 
 import (
+	"slices"
+
 	"github.com/tallyhoe/verdict/internal/core/message"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
@@ -19,6 +21,24 @@ type Holding struct {
 	Applied message.EntryID `json:"applied"`
 	Leads   bool            `json:"leads,omitempty"`
 	Follows bool            `json:"follows,omitempty"` // it has applied the entry in Read, and has all later ones
+
+	// Time is what a majority of the group's clocks show, in Unix milliseconds. Only a leader gives it.
+	Time int64 `json:"time,omitempty"`
+}
+
+// Time returns the cluster's time at some instant of a survey: the median of its groups'. It returns 0 if none has told it.
+func Time(holdings []Holding) int64 {
+	var times []int64
+	for _, h := range holdings {
+		if h.Time != 0 {
+			times = append(times, h.Time)
+		}
+	}
+	if len(times) == 0 {
+		return 0
+	}
+	slices.Sort(times)
+	return times[(len(times)-1)/2]
 }
 
 // Settled reports whether each group has a leader from which the archiver can read on, so that no further answer is needed.

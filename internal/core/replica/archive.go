@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/core/archive"
 	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
 // archiveLease is for how long a log keeps entries for an archiver that has fallen silent. It allows for a restart of its machine.
@@ -36,7 +37,11 @@ func (r *Replica) Surveyed(s archive.Survey) archive.Holding {
 		r.archives = archiveHolds{}
 	}
 	r.archives[s.Archive] = archiveHold{s.Stored[r.group].Index, r.w.Now.Running + archiveLease}
-	return archive.Holding{Node: r.w.Self, Group: r.group, Applied: r.sm.Applied, Leads: r.lead != nil, Follows: r.follows(s.Read[r.group])}
+	h := archive.Holding{Node: r.w.Self, Group: r.group, Applied: r.sm.Applied, Leads: r.lead != nil, Follows: r.follows(s.Read[r.group])}
+	if now := r.time.Clock.Estimate(); h.Leads && now != 0 && r.w.Level >= cluster.ArchiveTimeLevel {
+		h.Time = now - r.sm.KV.Rules().Excess
+	}
+	return h
 }
 
 func (r *Replica) follows(after message.EntryID) bool {

@@ -162,7 +162,8 @@ func (c *Cluster) found(ctx context.Context) error {
 	}
 	subcommand, args := "init", []string{"--nodes", strings.Join(peers, ","), "--replicas", strconv.Itoa(c.cfg.Replicas)}
 	if c.cfg.Backup != "" {
-		subcommand, args = "restore", slices.Concat(args, c.cfg.RestoreFlags, []string{c.cfg.Backup})
+		drill := []string{"--beside-old", "--accept-apart"} // the old ports may be another's by now, and the caller judges the contents
+		subcommand, args = "restore", slices.Concat(args, drill, c.cfg.RestoreFlags, []string{c.cfg.Backup})
 	}
 	if c.cfg.Backup == "" || c.cfg.Regroup {
 		args = append(args, "--groups", strconv.Itoa(c.cfg.Groups))

@@ -23,7 +23,7 @@ func drawArchiveShape(dice *rand.Rand) shape {
 
 // playArchive keeps an archive through storms, and perhaps a lossy recovery. It must then find another cut.
 func (s *sim) playArchive() {
-	a := &archiver{s: s, recorder: archiving.NewRecorder(len(s.groups), archiving.Head{}), bases: map[string]*simulatedBase{}}
+	a := &archiver{s: s, recorder: archiving.NewRecorder(len(s.groups), archiving.Head{}), bases: map[string]*simulatedBase{}, patches: map[string]*machine.Machine{}}
 	a.tryCut()
 	a.tick()
 	s.playSpells(s.storm, s.storm, s.interruptedSwap, s.targetedDiskLoss)
@@ -39,6 +39,7 @@ type archiver struct {
 	head     archiving.Head // of the last segment
 	segments [][]archiving.Run
 	bases    map[string]*simulatedBase
+	patches  map[string]*machine.Machine
 	copying  bool
 }
 
@@ -88,6 +89,7 @@ func (a *archiver) tryCut() {
 			holdings = append(holdings, r.Surveyed(survey))
 		}
 	}, func() {
+		recorder.Patching = true
 		if len(recorder.Route(mark, holdings)) > 0 {
 			s.mark("archive.gap")
 		}
@@ -128,9 +130,19 @@ func (a *archiver) tick() {
 			}, func() { recorder.Add(runs) })
 		}
 	}
-	if mark := recorder.Mark(); !a.copying && recorder.Unbroken(mark) && (mark.Base.Name == "" || s.chance(0.01)) {
+	switch mark, stale := recorder.Mark(), recorder.NeedsPatches(); {
+	case a.copying:
+	case len(stale) > 0:
 		a.copying = true
-		a.copyGroups(recorder, mark, &simulatedBase{next: mark.Number})
+		a.copyGroup(stale[0], func(m *machine.Machine) {
+			name := fmt.Sprint(len(a.patches))
+			a.patches[name], a.copying = m, false
+			recorder.SetPatch(mark, stale[0], archiving.Patch{Name: name})
+			s.mark("archive.patch")
+		})
+	case recorder.Unbroken(mark) && (mark.Base.Name == "" || s.chance(0.01)):
+		a.copying = true
+		a.copyGroups(recorder, recorder.BeginBase(), &simulatedBase{next: mark.Number})
 	}
 	switch {
 	case len(s.faults) > 0 && s.chance(0.02):
@@ -141,7 +153,7 @@ func (a *archiver) tick() {
 	}
 }
 
-// copyGroups copies one group after another, each from a replica that has all that is committed.
+// copyGroups copies one group after another.
 func (a *archiver) copyGroups(recorder *archiving.Recorder, mark archiving.Mark, base *simulatedBase) {
 	if len(base.groups) == len(a.s.groups) {
 		name := fmt.Sprint(len(a.bases))
@@ -149,18 +161,31 @@ func (a *archiver) copyGroups(recorder *archiving.Recorder, mark archiving.Mark,
 		recorder.SetBase(mark, archiving.Base{Name: name})
 		return
 	}
-	truth := a.s.groups[len(base.groups)]
-	current := truth.last
+	a.copyGroup(cluster.GroupID(len(base.groups)), func(m *machine.Machine) {
+		base.groups = append(base.groups, m)
+		a.copyGroups(recorder, mark, base)
+	})
+}
+
+// copyGroup copies a group from a replica that has all that is committed, however long it takes to find one.
+func (a *archiver) copyGroup(id cluster.GroupID, done func(*machine.Machine)) {
+	var m *machine.Machine
+	current := a.s.groups[id].last
 	a.callAll(a.s.nodes, func(g cluster.GroupID, r *replica.Replica) {
-		if g != truth.id || int(g) != len(base.groups) || r.Applied() < current {
+		if g != id || m != nil || r.Applied() < current {
 			return
 		}
-		m := &machine.Machine{Members: r.Report().Members}
+		m = &machine.Machine{Members: r.Report().Members}
 		source, at := r.Snapshot(current)
 		m.Applied, m.KV = at, r.State()
 		m.KV = copyOut(m.SnapshotMeta(0), source).load(kv.Heap, 0)
-		base.groups = append(base.groups, m)
-	}, func() { a.copyGroups(recorder, mark, base) })
+	}, func() {
+		if m == nil {
+			a.copyGroup(id, done)
+		} else {
+			done(m)
+		}
+	})
 }
 
 func (a *archiver) store() {
@@ -176,10 +201,14 @@ func (a *archiver) store() {
 
 func (a *archiver) checkState(cut archiving.Cut) {
 	base := a.bases[cut.Base.Name]
+	groups := slices.Clone(base.groups)
+	for g, patch := range cut.Base.Patches {
+		groups[g] = a.patches[patch.Name]
+	}
 	for n := max(base.next, cut.Base.From); n <= cut.To; n++ {
 		spent := n == base.next
 		for _, run := range a.segments[n-1] {
-			if _, err := run.Replay(base.groups[run.Group], cut.Tails[run.Group].Index); err != nil {
+			if _, err := run.Replay(groups[run.Group], cut.Tails[run.Group].Index); err != nil {
 				a.s.fail("archive-replay", "segment %d: %v", n, err)
 			}
 			spent = spent && run.Last.Index <= cut.Tails[run.Group].Index
@@ -189,7 +218,7 @@ func (a *archiver) checkState(cut archiving.Cut) {
 		}
 	}
 	for _, truth := range a.s.groups {
-		m, at := base.groups[truth.id], cut.Tails[truth.id]
+		m, at := groups[truth.id], cut.Tails[truth.id]
 		want := truth.committed[at.Index]
 		if m.Applied != at || want.term != at.Term || m.Members.Epoch != want.epoch || truth.fingerprintOf(m.KV) != want.state {
 			a.s.fail("archive-replay", "group %d is replayed to %+v, and is not the state at the cut's %+v", truth.id, m.Applied, at)

@@ -40,6 +40,9 @@ const (
 	OutboxIDLevel     Level = 12 // no command may use up the IDs of an outbox
 	NamedGroupLevel   Level = 12 // CANCEL, FATE and TERM take GROUP
 	LeadLevel         Level = 12 // entries, snapshots and messages can narrow the lead of IDs
+
+	ArchiveTimeLevel  Level = 12 // leaders tell an archiver the time
+	ArchivePatchLevel Level = 12 // an archive can have later copies of single groups
 )
 
 // Old reports whether an entry of level l follows the old rules. No node writes such an entry, and

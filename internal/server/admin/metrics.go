@@ -41,6 +41,7 @@ type Measures struct {
 	Room            room.Report
 	BackedUp        int64         // see cluster.Map
 	ArchiveAge      time.Duration // 0 if there is no archive
+	ArchiveWanted   bool
 
 	Release cluster.Release
 	Level   cluster.Level // 0 until the node is a member
@@ -117,6 +118,7 @@ func (s sheet) node(m *Measures) {
 		backupAge = time.Since(time.Unix(m.BackedUp, 0)).Seconds()
 	}
 	s.gauge("backup_age_seconds", "Time since the cluster's last whole backup began; +Inf before the first.", backupAge)
+	s.gauge("archive_wanted", "1 once an archiver has called on this process, whether or not it has stored a cut.", bit(m.ArchiveWanted))
 	s.gauge("archive_age_seconds", "Age of the last cut that an archive has stored; +Inf until this process hears of one.", cmp.Or(m.ArchiveAge.Seconds(), math.Inf(1)))
 	for name, n := range m.Marks {
 		s.counter("marks_total", "Rare paths taken, such as election.won.", float64(n), "mark", name)

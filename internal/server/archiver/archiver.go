@@ -36,7 +36,11 @@ var errLost = errors.New("the archive has lost a file")
 // standbyCuts is for how many of its intervals an archive must stand still before a second archiver takes over.
 const standbyCuts = 3
 
+// pace is how often the nodes are surveyed, whatever the time between cuts. Each survey renews their holds on their logs, and finds the gaps.
+func (cfg Config) pace() time.Duration { return min(cfg.Every, time.Second) }
+
 // Run keeps an archive until ctx ends. It outlasts faults of the cluster and of the store, but both must answer at the start.
+// It fails if either goes on refusing it.
 func Run(ctx context.Context, cfg Config) error {
 	var status server.Status
 	if err := cfg.Ask(ctx, "", "status", nil, &status); err != nil {
@@ -44,6 +48,10 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	if status.Level < cluster.ArchiveLevel {
 		return errors.New("an archive needs the upgrade to be finalized; see 'verdict upgrade status'")
+	}
+	// Any user may ask for the status. This also tells the cluster that an archive is wanted.
+	if err := nodesError(cfg.Ask(ctx, "", "archive-read", server.ArchiveRead{Cluster: status.Cluster}, new(server.ArchiveRuns))); isRefusal(err) {
+		return err
 	}
 	last, err := lastSegment(ctx, cfg.Store)
 	if err != nil {
@@ -53,11 +61,12 @@ func Run(ctx context.Context, cfg Config) error {
 		last = &segment{header: header{Archive: rand.Uint64(), Cluster: status.Cluster, Groups: len(status.Groups)}}
 	}
 	nodes := newNodes(cfg.Ask, status)
+	var rest time.Duration // before the next base, so that a store which keeps losing files does not cause copy after copy
 	for ctx.Err() == nil {
 		if last.Cluster != status.Cluster {
 			return fmt.Errorf("the archive is of cluster %s, and this is %s; give each cluster, also a restored one, a place of its own", last.Cluster, status.Cluster)
 		}
-		s := newSession(cfg, nodes, last)
+		s, began := newSession(cfg, nodes, last), time.Now()
 		err := s.run(ctx)
 		switch {
 		case ctx.Err() != nil:
@@ -66,10 +75,20 @@ func Run(ctx context.Context, cfg Config) error {
 			cfg.Logger.Warn("standing by until the other archiver stops")
 		case errors.Is(err, errLost):
 			cfg.Logger.Warn("there is no cut until a new base is taken", "err", err)
+			if time.Since(began) > time.Minute {
+				rest = 0
+			}
+			sleep.For(ctx, rest)
+			rest = min(2*rest+cfg.pace(), time.Minute)
 		default:
 			return err
 		}
-		last = cmp.Or(standBy(ctx, cfg), s.stored) // a file is also lost if another archiver has gone on, and pruned it
+		end, failure := standBy(ctx, cfg)
+		if failure != nil {
+			return failure
+		}
+		last = cmp.Or(end, s.stored) // a file is also lost if another archiver has gone on, and pruned it
+		nodes.hear(last.Addrs)
 		if errors.Is(err, errLost) {
 			last.Base = archive.Base{}
 		}
@@ -87,19 +106,21 @@ func lastSegment(ctx context.Context, store Store) (*segment, error) {
 }
 
 // standBy returns the last segment, once no other has followed it for a while. It returns nil if there is none, or ctx ends first.
-func standBy(ctx context.Context, cfg Config) *segment {
+func standBy(ctx context.Context, cfg Config) (*segment, error) {
 	failures := trouble{Logger: cfg.Logger, what: "reading the archive"}
-	for ; ctx.Err() == nil; sleep.For(ctx, cfg.Every) {
+	for ; ctx.Err() == nil; sleep.For(ctx, cfg.pace()) {
 		last, err := lastSegment(ctx, cfg.Store)
 		if err == nil && last != nil {
 			last, err = readSegment(ctx, cfg.Store, awaitEnd(ctx, cfg, last.Number))
 		}
 		if err == nil {
-			return last
+			return last, nil
 		}
-		failures.note(ctx, err)
+		if err := failures.note(ctx, err); err != nil {
+			return nil, err
+		}
 	}
-	return nil
+	return nil, nil
 }
 
 // awaitEnd follows the segments after n until they stop, without listing the whole store.
@@ -115,23 +136,4 @@ func awaitEnd(ctx context.Context, cfg Config, n uint64) uint64 {
 func exists(ctx context.Context, store Store, n uint64) bool {
 	has, _ := store.Has(ctx, segmentName(n))
 	return has
-}
-
-// A trouble logs the failures of something that is tried again: the first, one each minute, and their end.
-type trouble struct {
-	*slog.Logger
-	what   string
-	logged time.Time
-}
-
-func (t *trouble) note(ctx context.Context, err error) {
-	switch {
-	case ctx.Err() != nil:
-	case err != nil && time.Since(t.logged) > time.Minute:
-		t.Warn(t.what+" fails, and is tried again", "err", err)
-		t.logged = time.Now()
-	case err == nil && !t.logged.IsZero():
-		t.Info(t.what + " works again")
-		t.logged = time.Time{}
-	}
 }

@@ -8,66 +8,107 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/core/archive"
-	"github.com/tallyhoe/verdict/internal/server"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/server/backup"
 	"github.com/tallyhoe/verdict/internal/sys/sleep"
 )
 
-// errGap says that no cut can rest on a base.
+// errGap says that no cut can rest on a copy.
 var errGap = errors.New("entries were lost meanwhile")
 
-// takeBases takes one after a gap, after the level has risen, and when the last is too old.
-func (s *session) takeBases(ctx context.Context) {
+// takeCopies takes a patch of each group that has had a gap. It takes a base if patches will not do, after the level has risen, and when the last is too old.
+func (s *session) takeCopies(ctx context.Context) error {
 	failures := trouble{Logger: s.Logger, what: "taking a base"}
-	for sleep.For(ctx, s.Every/readsPerCut) {
-		var mark archive.Mark
-		var base archive.Base
-		copying, giveUp := context.WithCancelCause(ctx)
+	for sleep.For(ctx, s.pace()/readsPerCut) {
+		var take func() error
 		s.with(func(r *archive.Recorder) {
-			mark, s.giveUp = r.Mark(), func() { giveUp(errGap) }
-			if r.Unbroken(mark) && (mark.Base.Level < s.level || since(mark.Base.Began) > s.BaseEvery) {
-				base = archive.Base{Name: newBaseName(mark.Number), Level: s.level, Began: time.Now().UnixMilli()}
+			mark := r.Mark()
+			if groups := r.NeedsPatches(); len(groups) > 0 {
+				take = func() error { return s.takePatch(ctx, mark, groups[0]) }
+			} else if r.Unbroken(mark) && (mark.Base.Level < s.level || s.clock.since(mark.Base.Began).Abs() > s.BaseEvery) {
+				take = func() error { return s.takeBase(ctx) }
 			}
 		})
-		if base.Name == "" {
-			giveUp(nil)
+		if take == nil {
 			continue
 		}
-		err := s.takeBase(ctx, copying, mark, base)
-		giveUp(nil)
-		failures.note(ctx, err)
+		began, err := time.Now(), take()
+		if err := failures.note(ctx, err); err != nil {
+			return err
+		}
 		if errors.Is(err, errGap) { // there is no cut until the next, which may well succeed
-			sleep.For(ctx, s.Every)
+			sleep.For(ctx, s.pace())
 		} else if err != nil { // copying must not take all of the nodes' spare time
-			sleep.For(ctx, max(s.Every, min(since(base.Began), time.Minute)))
+			sleep.For(ctx, max(s.pace(), min(time.Since(began), time.Minute)))
 		}
 	}
+	return nil
 }
 
-// takeBase stops when copying ends. The store then still has ctx, to remove what it has been given.
-func (s *session) takeBase(ctx, copying context.Context, mark archive.Mark, base archive.Base) error {
+// takeBase stops once gaps have spoilt the base. The store then still has ctx, to remove what it has been given.
+func (s *session) takeBase(ctx context.Context) error {
+	copying, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	var mark archive.Mark
+	var base archive.Base
+	s.with(func(r *archive.Recorder) {
+		mark = r.BeginBase()
+		base = archive.Base{Name: newBaseName(mark.Number), Level: s.level, Began: s.clock.now()}
+		s.giveUp = func() {
+			if r.Spoilt(mark) {
+				giveUp(errGap)
+			}
+		}
+	})
+	take := func(out io.Writer) (backup.Header, error) { return backup.TakeBase(copying, s.nodes.ask, out) }
+	err := s.storeCopy(ctx, base.Name, take, func(r *archive.Recorder, tie cluster.ReplicaID) bool {
+		base.Tie = tie
+		return r.SetBase(mark, base)
+	})
+	if err != nil {
+		return cmp.Or(context.Cause(copying), err)
+	}
+	s.Logger.Info("took a base", "name", base.Name, "took", s.readClock().since(base.Began))
+	return nil
+}
+
+func (s *session) takePatch(ctx context.Context, mark archive.Mark, g cluster.GroupID) error {
+	name := newBaseName(mark.Number)
+	take := func(out io.Writer) (backup.Header, error) { return backup.TakePatch(ctx, s.nodes.ask, g, out) }
+	err := s.storeCopy(ctx, name, take, func(r *archive.Recorder, tie cluster.ReplicaID) bool {
+		return r.SetPatch(mark, g, archive.Patch{Name: name, Tie: tie})
+	})
+	if err == nil {
+		s.Logger.Info("copied a group again", "group", g, "name", name)
+	}
+	return err
+}
+
+// storeCopy stores what take writes, and removes it again unless the recorder has a use for it.
+func (s *session) storeCopy(ctx context.Context, name string, take func(io.Writer) (backup.Header, error), use func(*archive.Recorder, cluster.ReplicaID) bool) error {
 	out, in := io.Pipe()
 	copied := make(chan backup.Header)
 	go func() {
-		h, err := backup.TakeBase(copying, s.nodes.ask, in)
+		h, err := take(in)
 		if err == nil && h.Cluster != s.cluster {
 			err = errors.New("the nodes belong to another cluster by now")
+		}
+		if err != nil { // a connection's end must not look like the end of the copy
+			err = errors.New(err.Error())
 		}
 		in.CloseWithError(err)
 		copied <- h
 	}()
-	err := s.Store.Create(ctx, base.Name, out, -1)
+	err := s.Store.Create(ctx, name, out, -1)
 	out.Close()
-	base.Tie = (<-copied).Tie
+	tie := (<-copied).Tie
 	if err != nil {
-		return cmp.Or(context.Cause(copying), err)
+		return err
 	}
 	useful := false
-	s.with(func(r *archive.Recorder) { useful = r.SetBase(mark, base) })
+	s.with(func(r *archive.Recorder) { useful = use(r, tie) })
 	if !useful {
-		return errors.Join(errGap, s.Store.Remove(ctx, base.Name))
+		return errors.Join(errGap, s.Store.Remove(ctx, name))
 	}
-	s.Logger.Info("took a base", "name", base.Name, "took", since(base.Began).Round(time.Millisecond))
-	_ = s.ask(ctx, "", "backed-up", server.BackedUp{Cluster: s.cluster, Took: since(base.Began)}, new(struct{})) // only a metric needs it
 	return nil
 }

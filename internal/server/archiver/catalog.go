@@ -2,6 +2,7 @@ package archiver
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -41,10 +42,15 @@ type catalog struct {
 	store    Store
 	segments []uint64          // in order
 	bases    map[string]uint64 // the first segment that each needs
+	blind    bool              // the store has segments, and its listing showed none
 }
 
+// list also asks by name for the segments after the last that is listed, since a listing may lag.
 func list(ctx context.Context, store Store) (*catalog, error) {
 	names, err := store.List(ctx)
+	if err != nil {
+		return nil, err
+	}
 	c := &catalog{store: store, bases: map[string]uint64{}}
 	for _, name := range names {
 		if match := segmentPattern.FindStringSubmatch(name); match != nil {
@@ -55,22 +61,41 @@ func list(ctx context.Context, store Store) (*catalog, error) {
 		}
 	}
 	slices.Sort(c.segments)
-	return c, err
-}
-
-func (c *catalog) last() uint64 { return c.segments[len(c.segments)-1] }
-
-// lacks names a file that is needed to get from h's base to h, and is not there. It returns "" if there is none.
-func (c *catalog) lacks(h archive.Head) string {
-	if _, listed := c.bases[h.Base.Name]; !listed {
-		return h.Base.Name
-	}
-	for n := h.Base.From; n <= h.Number; n++ {
-		if _, listed := slices.BinarySearch(c.segments, n); !listed {
-			return segmentName(n)
+	for listed := len(c.segments); ; c.segments = append(c.segments, c.last()+1) {
+		if has, err := store.Has(ctx, segmentName(c.last()+1)); !has {
+			c.blind = listed == 0 && len(c.segments) > 0
+			return c, err
 		}
 	}
-	return ""
+}
+
+// last returns 0 if there is no segment.
+func (c *catalog) last() uint64 {
+	if len(c.segments) == 0 {
+		return 0
+	}
+	return c.segments[len(c.segments)-1]
+}
+
+// confirm fails with [errLost] if a file is not there that is needed to get from h's base to h.
+func (c *catalog) confirm(ctx context.Context, h archive.Head) error {
+	var unlisted []string
+	for _, name := range h.Base.Files() {
+		if _, listed := c.bases[name]; !listed {
+			unlisted = append(unlisted, name)
+		}
+	}
+	for n := h.Base.From; n != 0 && n <= h.Number; n++ {
+		if _, listed := slices.BinarySearch(c.segments, n); !listed {
+			unlisted = append(unlisted, segmentName(n))
+		}
+	}
+	for _, name := range unlisted {
+		if has, err := c.store.Has(ctx, name); !has {
+			return cmp.Or(err, fmt.Errorf("%w: %s", errLost, name))
+		}
+	}
+	return nil
 }
 
 func readFile(ctx context.Context, store Store, name string) ([]byte, error) {
@@ -94,12 +119,14 @@ func readSegment(ctx context.Context, store Store, n uint64) (s *segment, err er
 	return s, unusable(segmentName(n), err)
 }
 
+var errMissing = errors.New("missing")
+
 func unusable(name string, err error) error {
 	switch {
 	case err == nil:
 		return nil
 	case errors.Is(err, fs.ErrNotExist):
-		return fmt.Errorf("%s is missing", name)
+		return fmt.Errorf("%s is %w", name, errMissing)
 	}
 	return fmt.Errorf("%s: %w", name, err)
 }

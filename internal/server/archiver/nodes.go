@@ -17,7 +17,8 @@ type nodes struct {
 
 	mu     sync.Mutex
 	addrs  map[cluster.NodeID]string
-	chosen string // for the verbs that any node can answer; empty for the operator's choice
+	others []string // which another archiver has found since; see [nodes.hear]
+	chosen string   // for the verbs that any node can answer; empty for the operator's choice
 	turn   int
 }
 
@@ -42,7 +43,14 @@ func (n *nodes) ask(ctx context.Context, addr, verb string, arg, reply any) erro
 func (n *nodes) learn(addrs map[cluster.NodeID]string) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.addrs = addrs
+	n.addrs, n.others = addrs, nil
+}
+
+// hear takes the addresses in a segment, which are tried too until a node gives the present ones. All may have changed during a standby.
+func (n *nodes) hear(addrs []string) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.others = addrs
 }
 
 func (n *nodes) addrOf(id cluster.NodeID) string {
@@ -62,6 +70,7 @@ func (n *nodes) chooseAnother() {
 	addrs := n.all()
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	addrs = append(addrs, n.others...)
 	const few = 3
 	n.turn++
 	if n.turn%(few+1) == 0 {

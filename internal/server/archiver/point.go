@@ -1,12 +1,16 @@
 package archiver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"slices"
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/core/archive"
+	"github.com/tallyhoe/verdict/internal/core/machine"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/server/backup"
 )
@@ -14,13 +18,14 @@ import (
 // A Point is a cut that has been chosen for a replay.
 type Point struct {
 	Cluster string
-	Addrs   []string // that its nodes had then
+	Addrs   []string // that its nodes had then, or at the archive's end
 
 	store Store
 	last  *segment // which names the cut
 }
 
 // Choose returns the last cut that was found by until, or the last of all if that is zero.
+// It refuses a cut that is far short of that time, or of the archive's last entries.
 func Choose(ctx context.Context, store Store, until time.Time) (*Point, error) {
 	c, err := list(ctx, store)
 	if err != nil {
@@ -36,7 +41,34 @@ func Choose(ctx context.Context, store Store, until time.Time) (*Point, error) {
 	if base := last.Cut.Base; !until.IsZero() && base.From < c.segments[0] {
 		return nil, fmt.Errorf("%s is missing; was that time longer ago than --keep?", segmentName(base.From))
 	}
-	return &Point{last.Cluster, last.Addrs, store, last}, nil
+	if err := last.checkReach(until); err != nil {
+		return nil, err
+	}
+	if last.Number != last.Cut.To { // a later segment may have later settings
+		last, err = readSegment(ctx, store, last.Cut.To)
+		if err != nil {
+			return nil, err
+		}
+	}
+	addrs := last.Addrs
+	if end, err := readSegment(ctx, store, c.last()); err == nil { // it may be the damage that until avoids
+		addrs = slices.Concat(addrs, end.Addrs)
+	}
+	slices.Sort(addrs)
+	return &Point{last.Cluster, slices.Compact(addrs), store, last}, nil
+}
+
+// checkReach fails if h's cut is far short of until or, if that is zero, of h's own entries.
+func (h *header) checkReach(until time.Time) error {
+	goal, what := until.UnixMilli(), "that time"
+	if until.IsZero() {
+		goal, what = h.Sealed, "the last writes that the archiver saw"
+	}
+	if short := time.Duration(goal-h.Cut.Found) * time.Millisecond; short > h.slack() {
+		return fmt.Errorf("the last cut before %s is %v earlier, so the writes in between would be lost: files are missing, or the archiver marked no cuts then; "+
+			"to accept that, give --until %s", what, short, FormatTime(h.Cut.Found))
+	}
+	return nil
 }
 
 // Replay is [Choose] and [Point.Replay].
@@ -59,44 +91,48 @@ func (p *Point) Replay(ctx context.Context) (*Replayed, error) {
 		return nil, err
 	}
 	r.Header.Began, r.Header.Settings, r.Header.Cut, r.Header.Apart = time.UnixMilli(r.Cut.Asked).UTC(), last.Settings, r.Cut.Tails, ""
+	r.Header.Layout, r.Header.Addrs = *cmp.Or(last.Layout, &r.Header.Layout), p.Addrs
 	return r, nil
 }
 
 func (r *Replayed) loadBase(ctx context.Context, store Store) error {
 	base := r.Cut.Base
-	file, err := store.Open(ctx, base.Name)
+	err := load(ctx, store, base.Name, func(file io.Reader) (err error) {
+		r.Header, r.groups, err = backup.Load(file)
+		if err == nil && (r.Header.Tie != base.Tie || r.Header.Groups != len(r.Cut.Tails)) {
+			err = errors.New("it is from another archive")
+		}
+		return err
+	})
 	if err != nil {
-		return unusable(base.Name, err)
+		return err
 	}
-	defer file.Close()
-	r.Header, r.groups, err = backup.Load(file)
-	if err == nil && (r.Header.Tie != base.Tie || r.Header.Groups != len(r.Cut.Tails)) {
-		err = errors.New("it is from another archive")
+	for g := range cluster.GroupID(len(r.groups)) {
+		if patch, ok := base.Patches[g]; ok {
+			r.groups[g].KV.Close()
+			r.groups[g], err = loadPatch(ctx, store, g, patch)
+		}
+		if err != nil {
+			return err
+		}
 	}
-	return unusable(base.Name, err)
+	return nil
 }
 
-// Check reads every segment, and every base that a cut needs. It returns the oldest cut that can be restored.
-func Check(ctx context.Context, store Store) (oldest archive.Cut, _ error) {
-	c, err := list(ctx, store)
-	if err != nil || len(c.segments) == 0 {
-		return oldest, err
-	}
-	first, checked := c.segments[0], ""
-	err = eachSegment(ctx, store, first, c.last(), func(s *segment) error {
-		base := s.Cut.Base
-		_, listed := c.bases[base.Name]
-		if pruned := !listed && base.From < first; pruned || base.Name == checked {
-			return nil
-		}
-		if base.From < first {
-			return fmt.Errorf("%s is missing", segmentName(base.From))
-		}
-		if checked == "" {
-			oldest = s.Cut
-		}
-		checked = base.Name
-		return (&Replayed{Cut: s.Cut}).loadBase(ctx, store)
+func loadPatch(ctx context.Context, store Store, g cluster.GroupID, p archive.Patch) (m *machine.Machine, err error) {
+	err = load(ctx, store, p.Name, func(file io.Reader) error {
+		m, err = backup.LoadPatch(file, g, p.Tie)
+		return err
 	})
-	return oldest, err
+	return m, err
+}
+
+// load returns an error that names the file.
+func load(ctx context.Context, store Store, name string, read func(io.Reader) error) error {
+	file, err := store.Open(ctx, name)
+	if err != nil {
+		return unusable(name, err)
+	}
+	defer file.Close()
+	return unusable(name, read(file))
 }

@@ -5,6 +5,7 @@
 //
 //	segment-000000000007        what the groups have applied since segment 6
 //	base-000000000007-RANDOM    a backup without a cut, which needs no segment before 7; see package backup
+//	                            or a patch: one group of such a backup, without the header
 //
 //	segment = "VARC"  version:4  zstd(body, in any number of frames)  sum:32
 //	body    = length:4  header  run...
@@ -13,11 +14,13 @@
 //
 // Integers are little-endian. The sum is SHA-256 of all before it, in every version. An entry's type and bytes
 // are Raft's. The header is JSON. It has the sum of the segment before, and the archive's whole state,
-// so the last segment alone says how to go on and what can be restored. Every later release reads version 1.
+// so the last segment alone says how to go on and what can be restored. Every later release reads every version.
+// A segment is of version 2 only if its header has patches, which an earlier archiver would drop.
 package archiver
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/json"
@@ -25,17 +28,21 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/tallyhoe/verdict/internal/core/archive"
 	"github.com/tallyhoe/verdict/internal/core/message"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/server"
 )
 
 const (
 	magic   = "VARC"
 	version = 1
+
+	patchedVersion = 2
 )
 
 var le = binary.LittleEndian
@@ -50,7 +57,23 @@ type header struct {
 	Settings cluster.Settings `json:"settings,omitzero"`
 	Addrs    []string         `json:"addrs,omitempty"` // of the nodes, for clients
 	archive.Head
+
+	// Earlier releases wrote none of these, and ignore them.
+	Layout *server.Layout `json:"layout,omitempty"`
+	Sealed int64          `json:"sealed_ms,omitempty"` // when its last entries had been read
+	Every  time.Duration  `json:"every_ns,omitempty"`
+	Keep   time.Duration  `json:"keep_ns,omitempty"`
 }
+
+func (h *header) version() uint32 {
+	if len(h.Base.Patches)+len(h.Cut.Base.Patches) > 0 {
+		return patchedVersion
+	}
+	return version
+}
+
+// slack is the most by which a sound archive's last cut is behind: it allows for one failed attempt, and for an election.
+func (h *header) slack() time.Duration { return 2*cmp.Or(h.Every, time.Second) + 3*time.Second }
 
 type segment struct {
 	header
@@ -88,7 +111,7 @@ func (s *segment) encode() ([]byte, error) {
 		}
 		body = append(body, r.Data...)
 	}
-	file := slices.Concat(le.AppendUint32([]byte(magic), version), compress(body))
+	file := slices.Concat(le.AppendUint32([]byte(magic), s.version()), compress(body))
 	sum := sha256.Sum256(file)
 	s.sum = sum[:]
 	return append(file, s.sum...), nil
@@ -115,7 +138,7 @@ func decodeSegment(file []byte) (*segment, error) {
 	if end < preamble || !bytes.HasPrefix(file, []byte(magic)) || sha256.Sum256(file[:end]) != [sha256.Size]byte(file[end:]) {
 		return nil, errDamaged
 	}
-	if le.Uint32(file[len(magic):]) != version {
+	if le.Uint32(file[len(magic):]) > patchedVersion {
 		return nil, errors.New("a newer release has written it; use that")
 	}
 	body, err := decompressor.DecodeAll(file[preamble:end], nil)

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 
 	"github.com/tallyhoe/verdict/internal/sys/wholefile"
 )
@@ -35,7 +36,7 @@ func IsArchive(place string) bool {
 // OpenStore returns the store at place, which is s3://BUCKET/PREFIX or a folder.
 func OpenStore(place string) (Store, error) {
 	if strings.HasPrefix(place, s3Scheme) {
-		return openBucket(place, os.Getenv)
+		return openBucket(place, os.Getenv, nil)
 	}
 	return Folder(place), nil
 }
@@ -56,10 +57,14 @@ func (f Folder) path(name string) string { return filepath.Join(string(f), name)
 
 // Create implements [Store].
 func (f Folder) Create(_ context.Context, name string, content io.Reader, _ int64) error {
-	return wholefile.Write(f.path(name), func(file *os.File) error {
+	err := wholefile.Write(f.path(name), func(file *os.File) error {
 		_, err := io.Copy(file, content)
 		return err
 	})
+	if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) {
+		return refusal{err}
+	}
+	return err
 }
 
 // Open implements [Store].

@@ -19,7 +19,7 @@ func TestAFolderIsAStore(t *testing.T) { checkStore(t, Folder(t.TempDir())) }
 func TestABucketIsAStore(t *testing.T) {
 	env := s3test.Start(t)
 	open := func(place string) Store {
-		b, err := openBucket(place, func(name string) string { return env[name] })
+		b, err := openBucket(place, func(name string) string { return env[name] }, nil)
 		must(t, err)
 		return b
 	}
@@ -66,9 +66,9 @@ func checkStore(t *testing.T, store Store) {
 
 func TestABucketNeedsKeysAndAPlainEndpoint(t *testing.T) {
 	env := map[string]string{"AWS_ENDPOINT_URL": "127.0.0.1:1"}
-	_, err := openBucket("s3://b", func(name string) string { return env[name] })
+	_, err := openBucket("s3://b", func(name string) string { return env[name] }, nil)
 	contains(t, err, "AWS_SECRET_ACCESS_KEY")
 	env["AWS_ACCESS_KEY_ID"], env["AWS_SECRET_ACCESS_KEY"] = "a", "b"
-	_, err = openBucket("s3://b", func(name string) string { return env[name] })
+	_, err = openBucket("s3://b", func(name string) string { return env[name] }, nil)
 	contains(t, err, "give https://HOST")
 }

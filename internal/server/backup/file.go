@@ -35,6 +35,9 @@ type Header struct {
 	Settings cluster.Settings `json:"settings,omitzero"`
 	server.Layout
 
+	// Addrs are those of the nodes, for clients, so that a restore can see whether they still serve. Earlier releases wrote none, and ignore them.
+	Addrs []string `json:"addrs,omitempty"`
+
 	// Apart says why the groups are from different instants. The file has it only if that was known before the first was copied.
 	// Otherwise a reader notices that some group is not at its entry in Cut.
 	Apart string     `json:"apart,omitempty"`

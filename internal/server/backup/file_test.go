@@ -60,7 +60,7 @@ func TestGroupStartsOverAtAnotherVoter(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer f.Close()
-	if data, _ := os.ReadFile(path); bytes.Contains(data, []byte("badbad")) || bytes.Count(data, []byte("good")) != 4 {
+	if data, _ := os.ReadFile(path); bytes.Contains(data, []byte("badbad")) || bytes.Count(data[f.starts[0]:], []byte("good")) != 4 {
 		t.Errorf("the backup is %q", data)
 	}
 }

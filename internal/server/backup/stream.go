@@ -27,15 +27,25 @@ func Verify(in io.Reader) (Summary, error) {
 
 // RestoreStream is [File.Restore] for a backup that can be read only once. It holds a few
 // groups in memory. Damage is found only on the way, but before any node has written anything.
-func RestoreStream(ctx context.Context, ask Ask, in io.Reader, req server.InitRequest, progress Progress) (Summary, *server.FoundingPlan, error) {
+// It stops if accept fails, which is given the header at the start, and again if the groups turn out to be apart.
+func RestoreStream(ctx context.Context, ask Ask, in io.Reader, req server.InitRequest, accept func(Header) error, progress Progress) (Summary, *server.FoundingPlan, error) {
 	s, err := newScanner(in)
 	if err != nil {
 		return s.Summary, nil, fmt.Errorf("the input is not a usable backup: %w", err)
 	}
+	if err := accept(s.Header); err != nil {
+		return s.Summary, nil, err
+	}
 	read := func(cluster.GroupID) (io.ReaderAt, error) {
 		var copied bytes.Buffer
+		apart := s.Apart
 		if err := s.group(&copied); err != nil {
 			return nil, fmt.Errorf("the input is not a usable backup: %w", err)
+		}
+		if s.Apart != apart {
+			if err := accept(s.Header); err != nil {
+				return nil, err
+			}
 		}
 		return bytes.NewReader(copied.Bytes()), nil
 	}

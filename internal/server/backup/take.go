@@ -122,10 +122,9 @@ func copyGroups(ctx context.Context, out io.Writer, groups, atOnce int, copyOf f
 
 func headerOf(status server.Status) Header {
 	h := Header{Cluster: status.Cluster, Began: time.Now().UTC().Truncate(time.Second), Groups: len(status.Groups), Settings: status.Settings}
-	h.LeaderZone, h.Tie = status.LeaderZone, cluster.ReplicaID(mathrand.Uint64())
-	// Too few replicas to survive a failure are no setting to keep, if the cluster merely lacked the nodes.
-	if status.Replicas >= 3 || status.Replicas < len(status.Nodes) {
-		h.Replicas = status.Replicas
+	h.Layout, h.Tie = server.LayoutOf(status.Replicas, len(status.Nodes), status.LeaderZone), cluster.ReplicaID(mathrand.Uint64())
+	for _, n := range status.Nodes {
+		h.Addrs = append(h.Addrs, n.Addr)
 	}
 	return h
 }
