@@ -32,7 +32,7 @@ func Once() WriteOption { return WriteOption{once: true} }
 // An ID that is not a UUIDv7, such as the zero ID, is refused with [ErrBadID].
 func WithID(id ID) WriteOption { return WriteOption{id: id, hasID: true} }
 
-// Since goes with [WithID], and takes the Since of the write's first Unknown outcome. If the cluster has been
+// Since goes with [WithID] or [Client.Cancel], and takes the Since of the write's first Unknown outcome. If the cluster has been
 // restored or has accepted a loss since that term, a write that it may have lost ends with [ErrExpired], whatever any clock said.
 // Without it, the client names the term that it knows now, and only the ID's date protects earlier attempts.
 func Since(term uint64) WriteOption { return WriteOption{since: term} }
@@ -159,9 +159,13 @@ func publishWithBody(r engine.Report, items []engine.Item) Outcome {
 
 // Cancel decides a write for good: Committed if it had taken effect, and otherwise
 // NotApplied, after which the ID is void. It needs only the ID and one of the
-// write's keys, so it serves a gateway that has restarted.
-func (c *Client) Cancel(ctx context.Context, key string, id ID) Outcome {
-	return c.about(ctx, settle.Cancel, key, id, 0)
+// write's keys, so it serves a gateway that has restarted. Of the options, it takes [Since].
+func (c *Client) Cancel(ctx context.Context, key string, id ID, opts ...WriteOption) Outcome {
+	var since uint64
+	for _, opt := range opts {
+		since = cmp.Or(opt.since, since)
+	}
+	return c.about(ctx, settle.Cancel, key, id, 0, since)
 }
 
 // Fate tells what became of the attempts under id that were fenced to term or an
@@ -170,10 +174,10 @@ func (c *Client) Cancel(ctx context.Context, key string, id ID) Outcome {
 // A term of zero means that none bounds the attempts, so a write that is neither
 // committed nor cancelled is Open.
 func (c *Client) Fate(ctx context.Context, key string, id ID, term uint64) Outcome {
-	return c.about(ctx, settle.Fate, key, id, term)
+	return c.about(ctx, settle.Fate, key, id, term, 0)
 }
 
-func (c *Client) about(ctx context.Context, kind settle.Kind, key string, id ID, term uint64) Outcome {
+func (c *Client) about(ctx context.Context, kind settle.Kind, key string, id ID, term, since uint64) Outcome {
 	refuse := ctx.Err()
 	if !id.Valid() && !id.Brief() {
 		refuse = ErrBadID
@@ -181,6 +185,9 @@ func (c *Client) about(ctx context.Context, kind settle.Kind, key string, id ID,
 	w := c.newWaiter()
 	defer c.recycle(w)
 	cmd := new(Command).begin("CANCEL").key([]byte(key)).word(id.String())
+	if since != 0 {
+		cmd.word("SINCE").number(int64(since))
+	}
 	w.wait(ctx, c.engine.SubmitSettling(ctx, cluster.Slot([]byte(key)), c.engine.Now(), refuse, func(r *engine.Request) {
 		r.Kind, r.ID, r.Term = kind, id, term
 		r.Data = engine.Job{Body: cmd.body, Words: cmd.n, Caller: (*writeWaiter)(w)}

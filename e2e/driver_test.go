@@ -20,6 +20,7 @@ import (
 )
 
 // A driver makes one call of a language's client, and describes the answer. An ID of "-" leaves it to the client.
+// That of incr or cancel may be ID/term, for SINCE.
 //
 //	hold ID token ms seat…     limit ID pool n                     incr ID key     cart name (seat | pool=n)…
 //	extend ID token ms seat    reserve ID pool token n ms limit    cancel ID key   refund-cart name
@@ -123,9 +124,11 @@ func (d *goDriver) write(w []string) client.Outcome {
 	number := func(i int) int64 { n, _ := strconv.ParseInt(w[i], 10, 64); return n }
 	millis := func(i int) time.Duration { return time.Duration(number(i)) * time.Millisecond }
 	var with []client.WriteOption
-	id, err := client.ParseID(w[1])
+	text, term, _ := strings.Cut(w[1], "/")
+	since, _ := strconv.ParseUint(term, 10, 64)
+	id, err := client.ParseID(text)
 	if err == nil {
-		with = append(with, client.WithID(id))
+		with = append(with, client.WithID(id), client.Since(since))
 	}
 	switch ctx := d.t.Context(); w[0] {
 	case "hold":
@@ -151,7 +154,7 @@ func (d *goDriver) write(w []string) client.Outcome {
 	case "incr":
 		return d.c.Incr(ctx, w[2], 1, with...)
 	default:
-		return d.c.Cancel(ctx, w[2], id)
+		return d.c.Cancel(ctx, w[2], id, with...)
 	}
 }
 

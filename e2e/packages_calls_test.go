@@ -2,7 +2,9 @@ package e2e
 
 import (
 	"bufio"
+	"context"
 	"fmt"
+	"io"
 	"net"
 	"strings"
 	"sync"
@@ -132,6 +134,8 @@ func fakeProxy(t *testing.T, reply func(words []any) string) (url string) {
 			switch words := command.([]any); words[0] {
 			case "TOPOLOGY":
 				fmt.Fprint(nc, "$21\r\n{\"groups\":[{},{},{}]}\r\n")
+			case "LOCATE":
+				fmt.Fprint(nc, "*4\r\n:0\r\n:7\r\n$0\r\n\r\n*0\r\n")
 			case "ECHO", "echo":
 				fmt.Fprintf(nc, "+%s\r\n", words[1])
 			case "hello", "HELLO":
@@ -287,7 +291,18 @@ func TestALargeWriteFromJavaEndsThoughTheProxyReadsNothing(t *testing.T) {
 	frozen, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	defer frozen.Close()
+	proxy := strings.TrimPrefix(fakeProxy(t, func([]any) string { return "*7\r\n+committed\r\n:0\r\n:1\r\n:2\r\n:0\r\n$-1\r\n:0\r\n" }), "redis://")
+	go func() { // it answers what comes before the write, and then reads no more
+		for near, err := frozen.Accept(); err == nil; near, err = frozen.Accept() {
+			if far, err := net.Dial("tcp", proxy); err == nil {
+				context.AfterFunc(t.Context(), func() { near.Close(); far.Close() })
+				go io.CopyN(far, near, 64<<10)
+				go io.Copy(near, far)
+			}
+		}
+	}()
 	call := startDriver(t, append(inJava(t, "Driver"), "redis://"+frozen.Addr().String(), "500"))
+	eventually(t, "it knows the key's group", func() bool { return call("write - SET seat x") == "lost" })
 	watchdog := time.AfterFunc(time.Minute, func() { frozen.Close() })
 	answer := call("write - SET seat " + strings.Repeat("x", 16<<20))
 	if !watchdog.Stop() || !strings.HasPrefix(answer, "unknown") {

@@ -20,7 +20,7 @@ func TestThePackagesNoticeAReplyThatBelongsToAnotherCall(t *testing.T) {
 	const won, lost = "*7 +committed :0 :1 :2 :0 +OK :1 ", "*7 +committed :0 :1 :2 :0 $-1 :0 "
 	var seen sync.Map
 	url := fakeProxy(t, func(words []any) string {
-		seat, reply := words[3].(string), lost
+		seat, reply := words[len(words)-5].(string), lost
 		if strings.Contains(seat, "free") {
 			reply = won
 		}
@@ -183,7 +183,7 @@ asyncio.run(close(verdict.new_id()))
 func TestInEveryPackageAGroupThatIsDownDelaysNoOther(t *testing.T) {
 	t.Parallel()
 	url := fakeProxy(t, func(words []any) string {
-		if words[3] == "{a}:down" { // {a} is in the last of three groups, and {b} in the first
+		if words[len(words)-5] == "{a}:down" { // {a} is in the last of three groups, and {b} in the first
 			<-t.Context().Done()
 		}
 		return "*7\r\n+committed\r\n:0\r\n:1\r\n:2\r\n:0\r\n+OK\r\n:1\r\n"

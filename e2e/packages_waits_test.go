@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -13,7 +14,7 @@ import (
 func TestThePackagesAllowForTheTimeThatACommandBlocks(t *testing.T) {
 	t.Parallel()
 	url := fakeProxy(t, func(words []any) string {
-		if words[2] != "SET" {
+		if !slices.Contains(words, "SET") {
 			time.Sleep(700 * time.Millisecond)
 		}
 		if words[0] == "ONCE" {

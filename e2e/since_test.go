@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"path/filepath"
 	"testing"
@@ -36,7 +37,7 @@ func TestAnIDFromBeforeARestoreExpiresByItsTerm(t *testing.T) {
 
 	for _, addr := range append(o.Addrs(), startSidecar(t, o.Cluster).addr) {
 		c := dial(t, addr)
-		for _, reply := range []any{c.do("REQ", lost, "SINCE", oldTerm, "INCR", "sold"), c.do("FATE", "sold", "TERM", oldTerm, lost).([]any)[0]} {
+		for _, reply := range []any{c.do("REQ", lost, "SINCE", oldTerm, "INCR", "sold"), c.do("FATE", "sold", "TERM", oldTerm, lost).([]any)[0], c.do("CANCEL", "sold", lost, "SINCE", oldTerm)} {
 			if !isError(reply, "EXPIRED") {
 				t.Errorf("%s says %v of a write that may be lost", addr, reply)
 			}
@@ -56,5 +57,27 @@ func TestAnIDFromBeforeARestoreExpiresByItsTerm(t *testing.T) {
 	if resumed.Status != client.Unknown || !errors.Is(resumed.Err, client.ErrExpired) {
 		t.Errorf("the Go client says %v of a write that may be lost", resumed)
 	}
+	for name, d := range startDrivers(t, &proxySite{Cluster: o.Cluster, proxy: startSidecar(t, o.Cluster)}, testTimeout) {
+		expectStory(t, name, d, fmt.Sprintf(`incr %s/%d sold -> unknown %[1]s
+			cancel %[1]s/%[2]d sold -> unknown %[1]s
+			cancel %[3]s/%[2]d sold -> won 1
+			cancel %[4]s/%[5]d sold -> not-applied cancelled`, lost, oldTerm, kept, newLateID(), newTerm))
+	}
 	same(t, c.served("GET", "sold"), 1)
+}
+
+// The cluster might be restored between two attempts.
+func TestThePackagesResendWithATermFromBeforeTheFirstAttempt(t *testing.T) {
+	t.Parallel()
+	url := fakeProxy(t, func(words []any) string {
+		if words[2] != "SINCE" {
+			return "-NOTREADY\r\n"
+		}
+		return fmt.Sprintf("*7\r\n+committed\r\n:0\r\n:9\r\n:2\r\n:0\r\n:%s\r\n:1\r\n", words[3])
+	})
+	for name, program := range driverPrograms {
+		t.Run(name, func(t *testing.T) {
+			expectStory(t, name, startDriver(t, append(program(t), url, "20000")), "incr - n -> won 7\nincr - n -> won 9")
+		})
+	}
 }

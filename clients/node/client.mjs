@@ -1,6 +1,7 @@
 // Seats, pools, carts and the feed of a Verdict cluster, through `verdict proxy`. See docs/gateways.md.
-import { Connections, Refused, Trimmed, Unavailable, Unexecuted, slotOfKey } from "./connection.mjs";
+import { Connections, Refused, Trimmed, Unavailable, Unexecuted, keyOf, slotOfKey } from "./connection.mjs";
 import { newId } from "./id.mjs";
+import { Terms } from "./terms.mjs";
 
 export { once } from "./adapter.mjs";
 export { Refused, Trimmed, Unavailable, newId };
@@ -17,12 +18,13 @@ export { Refused, Trimmed, Unavailable, newId };
 /**
  * The write may have taken effect, or may yet. Send it again with this ID, or cancel it.
  * If `reason` begins with EXPIRED, it is too late for either: read the key.
- * @typedef {{status: "unknown", id: string, won: null, reason: string}} Unknown
+ * Give `since` with the ID. It then gets EXPIRED if a restore may have lost the write, whatever any clock said.
+ * @typedef {{status: "unknown", id: string, won: null, reason: string, since: number}} Unknown
  */
 /** @typedef {Committed | NotApplied | Unknown} Outcome */
 /** @typedef {{group: number, term: number, index: number, offset: number}} Position */
 /** @typedef {string | string[]} Seats */
-/** @typedef {{id?: string}} WriteOptions */
+/** @typedef {{id?: string, since?: number}} WriteOptions */
 /** @typedef {"sold" | "void" | "refunded" | "pending"} CartState */
 /** @typedef {{kind: "set" | "del" | "expired", key: string, value: string | null, version: number}} Change */
 /** @typedef {{changes: Change[], cursor: string}} Page */
@@ -30,6 +32,7 @@ export { Refused, Trimmed, Unavailable, newId };
 /** A client of `verdict proxy`, for a whole process. Each write takes an `id` from `newId`, for callers that store it first. */
 export class Verdict {
   #proxy;
+  #terms;
   #blockMs;
 
   /**
@@ -39,6 +42,7 @@ export class Verdict {
    */
   constructor(url = "redis://127.0.0.1:6379", { timeoutMs = 5000, redis = {} } = {}) {
     this.#proxy = new Connections(url, timeoutMs, redis);
+    this.#terms = new Terms(this.#proxy);
     this.#blockMs = Math.min(1000, Math.ceil(timeoutMs / 2));
   }
 
@@ -50,11 +54,21 @@ export class Verdict {
    * Makes any write, which takes effect at most once for its ID.
    * @param {(string | number)[]} command @param {WriteOptions} options @returns {Promise<Outcome>}
    */
-  async write(command, { id } = {}) {
-    const deadline = this.#proxy.deadline();
+  async write(command, { id, since } = {}) {
+    const deadline = this.#proxy.deadline(), write = resendable(command), hasSince = /^since$/i.test(String(write[0]));
+    const key = keyOf(write);
+    let known;
+    try {
+      known = hasSince ? 0 : since || this.#terms.of(key) || await this.#terms.locate(key, deadline);
+    } catch (e) {
+      if (!(e instanceof Unavailable)) throw e;
+      return id ? { status: "unknown", id, won: null, reason: e.message, since: 0 } : { status: "not-applied", id: newId(), won: false, reason: "not-ready" };
+    }
     for (;;) {
-      const used = id || newId();
-      const outcome = await this.#settle(used, "REQ", [used, ...resendable(command)], deadline, !id);
+      // Resends have SINCE, so that none runs anew after a restore. A first attempt needs none, and the proxy bundles those without.
+      const used = id || newId(), resend = [used, ...sinceOf(known), ...write];
+      const outcome = await this.#settle(used, known, this.#proxy.askUntil(deadline, "REQ", since ? resend : [used, ...write], resend), !id);
+      if (outcome.status === "committed") this.#terms.note(key, outcome.position);
       // A write that waits too long is cancelled. An ID that nobody has stored can be replaced.
       if (id || outcome.status !== "not-applied" || outcome.reason !== "cancelled" || performance.now() >= deadline) return outcome;
     }
@@ -62,19 +76,19 @@ export class Verdict {
 
   /**
    * Makes the ID of a write to `key` void, unless that has committed.
-   * @param {string} key @param {string} id
+   * @param {string} key @param {string} id @param {{since?: number}} options
    */
-  cancel(key, id) {
-    return this.#settle(id, "CANCEL", [key, id]);
+  cancel(key, id, { since = 0 } = {}) {
+    return this.#settle(id, since, this.#proxy.ask("CANCEL", key, id, ...sinceOf(since)));
   }
 
   /**
-   * An ID is fresh if nobody else can have sent it.
-   * @param {string} id @param {string} name @param {(string | number)[]} args @returns {Promise<Outcome>}
+   * Takes the attempts of a REQ or a CANCEL. An ID is fresh if nobody else can have sent it.
+   * @param {string} id @param {number} since @param {Promise<any>} attempts @returns {Promise<Outcome>}
    */
-  async #settle(id, name, args, deadline = this.#proxy.deadline(), fresh = false) {
+  async #settle(id, since, attempts, fresh = false) {
     try {
-      const verdict = await this.#proxy.askUntil(deadline, name, args);
+      const verdict = await attempts;
       if (verdict[0] === "not-applied") return { status: "not-applied", id, won: false, reason: verdict[1] };
       const [, group, term, index, offset, reply, won] = verdict;
       if (won === undefined) throw new Unavailable("the proxy is too old to say who won; upgrade it");
@@ -82,7 +96,7 @@ export class Verdict {
       return { status: "committed", id, won: won === 1, result, error, position: { group, term, index, offset } };
     } catch (e) {
       if (fresh && e instanceof Unexecuted) return { status: "not-applied", id, won: false, reason: "not-ready" };
-      if (e instanceof Unavailable) return { status: "unknown", id, won: null, reason: e.message };
+      if (e instanceof Unavailable) return { status: "unknown", id, won: null, reason: e.message, since };
       throw e;
     }
   }
@@ -227,8 +241,8 @@ export class Verdict {
    * Makes, resizes or extends a hold on a pool. With `limit`, it creates a pool that is absent.
    * @param {string} pool @param {string} token @param {number} units @param {number} ttlMs @param {WriteOptions & {limit?: number}} options
    */
-  reserve(pool, token, units, ttlMs, { limit, id } = {}) {
-    return this.write(["RESERVE", pool, token, units, "PX", ttlMs, ...(limit === undefined ? [] : ["LIMIT", limit])], { id });
+  reserve(pool, token, units, ttlMs, { limit, ...options } = {}) {
+    return this.write(["RESERVE", pool, token, units, "PX", ttlMs, ...(limit === undefined ? [] : ["LIMIT", limit])], options);
   }
 
   /**
@@ -384,6 +398,11 @@ export class Verdict {
       if (state !== "pending" || performance.now() >= deadline) return state;
     }
   }
+}
+
+/** @param {number} term */
+function sinceOf(term) {
+  return term ? ["SINCE", term] : [];
 }
 
 /** @param {Seats} seats */

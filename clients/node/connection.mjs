@@ -22,6 +22,8 @@ export class Unexecuted extends Unavailable {}
 const SLOTS = 16384, RANGES = 64;
 const CART_LISTS = 16; // the tags of the carts' records
 const MAY_BLOCK = new Set("CHANGES XREAD XREADGROUP BLPOP BRPOP BLMPOP BLMOVE BRPOPLPUSH BZPOPMIN BZPOPMAX BZMPOP".split(" "));
+/** @type {Record<string, number>} */
+const KEY_AT = { TXN: 2, MSETEX: 2, XGROUP: 2, BITOP: 2, LMPOP: 2, ZMPOP: 2, EVAL: 3, EVALSHA: 3, SCANV: 3, BLMPOP: 3, BZMPOP: 3 };
 const LONGEST_WAIT_MS = 5000; // for which the server lets a write with an ID block
 const FOREVER_MS = 2 ** 30;
 
@@ -66,15 +68,14 @@ export class Connections {
 
   /**
    * Sends a command that is safe to repeat, until it is answered or the time is up.
-   * @param {number} deadline @param {string} name @param {(string | number)[]} args @returns {Promise<any>}
+   * @param {number} deadline @param {string} name @param {(string | number)[]} args @param {(string | number)[]} resend @returns {Promise<any>}
    */
-  async askUntil(deadline, name, args) {
+  async askUntil(deadline, name, args, resend = args) {
     const writes = name === "REQ" || name === "CANCEL", passing = writes ? /^(NOTREADY|REFUSED)/ : /^(NOTREADY|REFUSED|OOM|COPYREFUSED|UNKNOWN)/;
-    const words = args.map(encode).filter((word) => word !== null && word !== undefined);
-    if (words.length < args.length) throw new Refused("an argument is missing, or has half of a surrogate pair");
     const command = innerOf([name, ...args]), waitMs = waitOf(command);
     for (let first = true, unexecuted = writes; ; first = false) {
       if (this.#closed) throw new (first ? Refused : Unavailable)("the client is closed");
+      const words = encodeAll(first ? args : resend);
       let problem;
       try {
         const place = await this.#placeFor(command);
@@ -101,10 +102,8 @@ export class Connections {
   #placeFor(words) {
     const [name, verb, cart] = words;
     if (MAY_BLOCK.has(String(name))) return this.#block();
-    if (name !== "CART") return this.#placeOf(keyOf(words));
-    const list = Buffer.from(String(cart)).reduce((sum, byte) => sum + byte, 0) % CART_LISTS;
     // The waits of one connection run side by side, so a slow one delays only the replies of others.
-    return verb === "WAIT" ? RANGES + SLOTS + list : this.#placeOf(`{carts:${list}}`);
+    return name === "CART" && verb === "WAIT" ? RANGES + SLOTS + listOf(cart) : this.#placeOf(keyOf(words));
   }
 
   /** @param {string} key */
@@ -151,6 +150,13 @@ export class Connections {
   }
 }
 
+/** @param {(string | number)[]} args */
+function encodeAll(args) {
+  const words = args.map(encode).filter((word) => word !== null && word !== undefined);
+  if (words.length < args.length) throw new Refused("an argument is missing, or has half of a surrogate pair");
+  return words;
+}
+
 /** @param {string} key @returns {number} */
 export function slotOfKey(key) {
   const bytes = encode(key);
@@ -184,13 +190,19 @@ function waitOf(words) {
 }
 
 /**
- * Returns a command's first key. It only chooses a connection, so a wrong guess does no harm.
- * @param {(string | number)[]} words @returns {string}
+ * Returns a command's first key.
+ * @param {(string | number)[]} command @returns {string}
  */
-function keyOf(words) {
-  const name = String(words[0]);
-  if (name.startsWith("EVAL") || name === "SCANV" || name === "TXN" && /^then$/i.test(String(words[1]))) return String(words[3]);
-  return String(words[name === "TXN" || name === "MSETEX" ? 2 : 1]);
+export function keyOf(command) {
+  const words = innerOf(command), name = String(words[0]);
+  if (name === "CART") return `{carts:${listOf(words[2])}}`;
+  if (name === "XREADGROUP") return String(words[words.findIndex((word, at) => at > 3 && /^streams$/i.test(String(word))) + 1]);
+  return String(words[name === "TXN" && /^then$/i.test(String(words[1])) ? 3 : KEY_AT[name] ?? 1]);
+}
+
+/** @param {string | number} cart */
+function listOf(cart) {
+  return Buffer.from(String(cart)).reduce((sum, byte) => sum + byte, 0) % CART_LISTS;
 }
 
 /** @param {unknown[]} verdict */

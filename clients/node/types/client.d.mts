@@ -11,12 +11,13 @@ export { once } from "./adapter.mjs";
 /**
  * The write may have taken effect, or may yet. Send it again with this ID, or cancel it.
  * If `reason` begins with EXPIRED, it is too late for either: read the key.
- * @typedef {{status: "unknown", id: string, won: null, reason: string}} Unknown
+ * Give `since` with the ID. It then gets EXPIRED if a restore may have lost the write, whatever any clock said.
+ * @typedef {{status: "unknown", id: string, won: null, reason: string, since: number}} Unknown
  */
 /** @typedef {Committed | NotApplied | Unknown} Outcome */
 /** @typedef {{group: number, term: number, index: number, offset: number}} Position */
 /** @typedef {string | string[]} Seats */
-/** @typedef {{id?: string}} WriteOptions */
+/** @typedef {{id?: string, since?: number}} WriteOptions */
 /** @typedef {"sold" | "void" | "refunded" | "pending"} CartState */
 /** @typedef {{kind: "set" | "del" | "expired", key: string, value: string | null, version: number}} Change */
 /** @typedef {{changes: Change[], cursor: string}} Page */
@@ -36,12 +37,14 @@ export class Verdict {
      * Makes any write, which takes effect at most once for its ID.
      * @param {(string | number)[]} command @param {WriteOptions} options @returns {Promise<Outcome>}
      */
-    write(command: (string | number)[], { id }?: WriteOptions): Promise<Outcome>;
+    write(command: (string | number)[], { id, since }?: WriteOptions): Promise<Outcome>;
     /**
      * Makes the ID of a write to `key` void, unless that has committed.
-     * @param {string} key @param {string} id
+     * @param {string} key @param {string} id @param {{since?: number}} options
      */
-    cancel(key: string, id: string): Promise<Outcome>;
+    cancel(key: string, id: string, { since }?: {
+        since?: number;
+    }): Promise<Outcome>;
     /**
      * Makes any read, and returns its reply.
      * @param {(string | number)[]} command @returns {Promise<any>}
@@ -108,7 +111,7 @@ export class Verdict {
      * Makes, resizes or extends a hold on a pool. With `limit`, it creates a pool that is absent.
      * @param {string} pool @param {string} token @param {number} units @param {number} ttlMs @param {WriteOptions & {limit?: number}} options
      */
-    reserve(pool: string, token: string, units: number, ttlMs: number, { limit, id }?: WriteOptions & {
+    reserve(pool: string, token: string, units: number, ttlMs: number, { limit, ...options }?: WriteOptions & {
         limit?: number;
     }): Promise<Outcome>;
     /**
@@ -201,12 +204,14 @@ export type NotApplied = {
 /**
  * The write may have taken effect, or may yet. Send it again with this ID, or cancel it.
  * If `reason` begins with EXPIRED, it is too late for either: read the key.
+ * Give `since` with the ID. It then gets EXPIRED if a restore may have lost the write, whatever any clock said.
  */
 export type Unknown = {
     status: "unknown";
     id: string;
     won: null;
     reason: string;
+    since: number;
 };
 export type Outcome = Committed | NotApplied | Unknown;
 export type Position = {
@@ -218,6 +223,7 @@ export type Position = {
 export type Seats = string | string[];
 export type WriteOptions = {
     id?: string;
+    since?: number;
 };
 export type CartState = "sold" | "void" | "refunded" | "pending";
 export type Change = {

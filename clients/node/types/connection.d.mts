@@ -1,5 +1,10 @@
 /** @param {string} key @returns {number} */
 export function slotOfKey(key: string): number;
+/**
+ * Returns a command's first key.
+ * @param {(string | number)[]} command @returns {string}
+ */
+export function keyOf(command: (string | number)[]): string;
 /** The command is wrong or not allowed. This call changed nothing. */
 export class Refused extends Error {
 }
@@ -22,8 +27,8 @@ export class Connections {
     ask(name: string, ...args: (string | number)[]): Promise<any>;
     /**
      * Sends a command that is safe to repeat, until it is answered or the time is up.
-     * @param {number} deadline @param {string} name @param {(string | number)[]} args @returns {Promise<any>}
+     * @param {number} deadline @param {string} name @param {(string | number)[]} args @param {(string | number)[]} resend @returns {Promise<any>}
      */
-    askUntil(deadline: number, name: string, args: (string | number)[]): Promise<any>;
+    askUntil(deadline: number, name: string, args: (string | number)[], resend?: (string | number)[]): Promise<any>;
     #private;
 }

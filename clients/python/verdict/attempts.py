@@ -6,10 +6,11 @@ Nothing here waits or has a socket. A call is a generator of steps, which the bl
 import random
 import time
 from collections.abc import Generator
+from contextlib import suppress
 from typing import Any, TypeVar
 
-from .model import Committed, NotApplied, Outcome, Position, Refused, Trimmed, Unavailable, Unknown, new_id
-from .places import wait_of
+from .model import ID, Committed, NotApplied, Outcome, Position, Refused, Trimmed, Unavailable, Unknown, new_id
+from .places import key_of, slot_of, wait_of
 from .wire import Codec, Command, ErrorReply, Lost
 
 T = TypeVar("T")
@@ -26,13 +27,15 @@ class _Unexecuted(Unavailable):
 
 class Attempts:
     def __init__(self, codec: Codec, timeout: float) -> None:
-        self._pack, self._timeout = codec.pack, timeout
+        self._codec, self._pack, self._timeout = codec, codec.pack, timeout
+        self._groups: dict[int, int] = {}  # by slot, as LOCATE has said
+        self._terms: dict[int, int] = {}  # the latest that each group is known to have had
 
     def deadline(self) -> float:
         """Returns until when a call that begins now is tried."""
         return time.monotonic() + self._timeout
 
-    def ask(self, command: Command, deadline: float | None = None) -> Steps[Any]:
+    def ask(self, command: Command, deadline: float | None = None, resend: Command | None = None) -> Steps[Any]:
         """Sends a command that is safe to repeat, until it is answered or the time is up."""
         wait = wait_of(command)
         deadline, first, request = (deadline or self.deadline()) + wait, True, (command, self._pack(command), wait)
@@ -56,32 +59,67 @@ class Attempts:
             unexecuted &= problem.startswith("NOTREADY")
             if time.monotonic() >= deadline:
                 raise (_Unexecuted if unexecuted else Unavailable)(problem)
+            if first and resend:
+                request = (resend, self._pack(resend), wait)
             first = False
             yield random.uniform(0, 0.1)
 
-    def settle(self, id: str, command: Command, deadline: float | None = None, fresh: bool = False) -> Steps[Outcome]:
-        """Sends REQ or CANCEL. An ID is fresh if nobody else can have sent it."""
+    def cancel(self, key: str, id: ID) -> Steps[Outcome]:
+        id, since = (id, 0) if isinstance(id, str) else id
+        return self._settle(id, since, self.ask(("CANCEL", key, id, *_since(since))), False)
+
+    def write(self, command: Command, id: ID | None) -> Steps[Outcome]:
+        """Resends have SINCE, so that none runs anew after a restore. A first attempt needs none, and the proxy bundles those without."""
+        deadline = self.deadline()
+        given, stored = id if isinstance(id, (tuple, list)) else (id, 0)
+        if command and self._codec.encode(command[0]).upper() == b"SINCE":
+            return (yield from self._write(command, given, 0, 0, deadline))
+        key = key_of(command, self._codec)
+        slot = slot_of(key)
         try:
-            verdict = yield from self.ask(command, deadline)
+            if slot not in self._groups:
+                with suppress(Refused):  # the write will be, too
+                    self._groups[slot] = self._note_term(*(yield from self.ask(("LOCATE", key), deadline))[:2])
         except Unavailable as e:
-            return NotApplied(id, "not-ready") if fresh and isinstance(e, _Unexecuted) else Unknown(id, str(e))
+            return Unknown(given, str(e), since=stored) if given else NotApplied(new_id(), "not-ready")
+        group = self._groups.get(slot, -1)
+        outcome = yield from self._write(command, given, stored, stored or self._terms.get(group, 0), deadline)
+        if isinstance(outcome, Committed) and self._note_term(outcome.position.group, outcome.position.term) != group:
+            self._groups.pop(slot, None)
+        return outcome
+
+    def _note_term(self, group: int, term: int) -> int:
+        self._terms[group] = max(term, self._terms.get(group, 0))
+        return group
+
+    def _write(self, command: Command, id: str | None, first_since: int, since: int, deadline: float) -> Steps[Outcome]:
+        while True:
+            used = id or new_id()
+            attempts = self.ask(("REQ", used, *_since(first_since), *command), deadline, ("REQ", used, *_since(since), *command))
+            outcome = yield from self._settle(used, since, attempts, not id)
+            # A write that waits too long is cancelled. An ID that nobody has stored can be replaced.
+            if id or not (isinstance(outcome, NotApplied) and outcome.reason == "cancelled") or time.monotonic() >= deadline:
+                return outcome
+
+    def _settle(self, id: str, since: int, attempts: Steps[Any], fresh: bool) -> Steps[Outcome]:
+        """Takes the attempts of a REQ or a CANCEL. An ID is fresh if nobody else can have sent it."""
+        try:
+            verdict = yield from attempts
+        except Unavailable as e:
+            return NotApplied(id, "not-ready") if fresh and isinstance(e, _Unexecuted) else Unknown(id, str(e), since=since)
         if verdict[0] == "not-applied":
             return NotApplied(id, verdict[1])
         if len(verdict) < 7:
-            return Unknown(id, "the proxy is too old to say who won; upgrade it")
+            return Unknown(id, "the proxy is too old to say who won; upgrade it", since=since)
         position, result = Position(*verdict[1:5]), verdict[5]
         if isinstance(result, ErrorReply):
             return Committed(id, position, None, str(result), False)
         return Committed(id, position, result, None, verdict[6] == 1)
 
-    def write(self, command: Command, id: str | None) -> Steps[Outcome]:
-        deadline = self.deadline()
-        while True:
-            used = id or new_id()
-            outcome = yield from self.settle(used, ("REQ", used, *command), deadline, not id)
-            # A write that waits too long is cancelled. An ID that nobody has stored can be replaced.
-            if id or not (isinstance(outcome, NotApplied) and outcome.reason == "cancelled") or time.monotonic() >= deadline:
-                return outcome
+
+def _since(term: int) -> Command:
+    words: Command = ("SINCE", term)
+    return words if term else ()
 
 
 def _settles(verdict: list[Any]) -> bool:

@@ -10,7 +10,7 @@ from functools import wraps
 from typing import TYPE_CHECKING, Any, Concatenate, Generic, ParamSpec, TypeVar, cast, overload
 
 from .attempts import Attempts, Steps
-from .model import CartState, Change, Committed, NotApplied, Outcome, Page, Pool, Refused, Trimmed, Unavailable, Unknown, new_id
+from .model import ID, CartState, Change, Committed, NotApplied, Outcome, Page, Pool, Refused, Trimmed, Unavailable, Unknown, new_id
 from .wire import Codec, Command, Word
 
 if TYPE_CHECKING:
@@ -78,14 +78,14 @@ class Calls:
         raise NotImplementedError
 
     @_call
-    def write(self, *command: Word, id: str | None = None) -> Steps[Outcome]:
+    def write(self, *command: Word, id: ID | None = None) -> Steps[Outcome]:
         """Makes any write, which takes effect at most once for its ID."""
         return self._proxy.write(_resendable(command), id)
 
     @_call
-    def cancel(self, key: str, id: str) -> Steps[Outcome]:
+    def cancel(self, key: str, id: ID) -> Steps[Outcome]:
         """Makes the ID of a write to `key` void, unless that has committed."""
-        return self._proxy.settle(id, ("CANCEL", key, id))
+        return self._proxy.cancel(key, id)
 
     @_call
     def read(self, *command: Word) -> Steps[Any]:
@@ -108,11 +108,11 @@ class Calls:
     # The calls on seats send the commands that docs/gateways.md names, so that any language can resume an ID.
 
     @_call
-    def hold(self, seats: Seats, token: str, ttl_ms: int, *, id: str | None = None) -> Steps[Outcome]:
+    def hold(self, seats: Seats, token: str, ttl_ms: int, *, id: ID | None = None) -> Steps[Outcome]:
         """Takes seats of one tag, if all are free."""
         return self._hold(_each(seats), token, ttl_ms, id)
 
-    def _hold(self, seats: Sequence[str], token: str, ttl_ms: int, id: str | None) -> Steps[Outcome]:
+    def _hold(self, seats: Sequence[str], token: str, ttl_ms: int, id: ID | None) -> Steps[Outcome]:
         pairs = [word for seat in seats for word in (seat, token)]
         for_any: Command = ("MSETEX", len(seats), *pairs, "NX", "PX", ttl_ms)
         return self._write_either(("SET", *for_any[2:]) if len(seats) == 1 else for_any, for_any, id)
@@ -134,7 +134,7 @@ class Calls:
         return (yield from self._hold(seats, token, ttl_ms, None))
 
     @_call
-    def hold_best(self, prefix: str, rows: Seats, token: str, seats: int, ttl_ms: int, *, id: str | None = None) -> Steps[Outcome]:
+    def hold_best(self, prefix: str, rows: Seats, token: str, seats: int, ttl_ms: int, *, id: ID | None = None) -> Steps[Outcome]:
         """Takes so many adjacent free seats, in the first of `rows` that has them. The result is their keys.
 
         The row "A:1-24" is the keys from prefix + "A:1" to prefix + "A:24". The prefix has a whole {tag}.
@@ -152,7 +152,7 @@ class Calls:
         return self._proxy.ask(("SEATSLEFT", prefix, *_each(rows)))
 
     @_call
-    def extend(self, seats: Seats, token: str, ttl_ms: int, *, id: str | None = None) -> Steps[Outcome]:
+    def extend(self, seats: Seats, token: str, ttl_ms: int, *, id: ID | None = None) -> Steps[Outcome]:
         """Gives seats of one tag a new time to live, if `token` holds them all."""
         if ttl_ms <= 0:  # PEXPIRE would free them
             raise Refused("a time to live must be above 0")
@@ -160,18 +160,18 @@ class Calls:
         return self._write_either(_if_held(seats, token, "PEXPIRE", ttl_ms), _if_held(seats, token, "SET", token, "PX", ttl_ms), id)
 
     @_call
-    def confirm(self, seats: Seats, token: str, sold: str, *, id: str | None = None) -> Steps[Outcome]:
+    def confirm(self, seats: Seats, token: str, sold: str, *, id: ID | None = None) -> Steps[Outcome]:
         """Gives seats of one tag the value `sold` for good, if `token` holds them all."""
         for_any = _if_held(seats := _each(seats), token, "SET", sold)
         return self._write_either(("SET", *seats, sold, "IFEQ", token) if len(seats) == 1 else for_any, for_any, id)
 
     @_call
-    def release(self, seats: Seats, token: str, *, id: str | None = None) -> Steps[Outcome]:
+    def release(self, seats: Seats, token: str, *, id: ID | None = None) -> Steps[Outcome]:
         """Frees seats of one tag, if `token` holds them all."""
         for_any = _if_held(seats := _each(seats), token, "DEL")
         return self._write_either(("DELIFEQ", *seats, token) if len(seats) == 1 else for_any, for_any, id)
 
-    def _write_either(self, command: Command, earlier: Command, id: str | None) -> Steps[Outcome]:
+    def _write_either(self, command: Command, earlier: Command, id: ID | None) -> Steps[Outcome]:
         """`earlier` is what release 0.1.0 sent. After IDREUSED, the ID has its outcome, so that cannot be executed."""
         try:
             outcome = yield from self._proxy.write(command, id)
@@ -183,28 +183,28 @@ class Calls:
         return (yield from self._proxy.write(earlier, id))
 
     @_call
-    def set_pool_limit(self, pool: str, limit: int, *, id: str | None = None) -> Steps[Outcome]:
+    def set_pool_limit(self, pool: str, limit: int, *, id: ID | None = None) -> Steps[Outcome]:
         """Creates a pool, or changes its limit."""
         return self._proxy.write(("POOLLIMIT", pool, limit), id)
 
     @_call
-    def reserve(self, pool: str, token: str, units: int, ttl_ms: int, *, limit: int | None = None, id: str | None = None) -> Steps[Outcome]:
+    def reserve(self, pool: str, token: str, units: int, ttl_ms: int, *, limit: int | None = None, id: ID | None = None) -> Steps[Outcome]:
         """Makes, resizes or extends a hold on a pool. With `limit`, it creates a pool that is absent."""
         create: list[Word] = [] if limit is None else ["LIMIT", limit]
         return self._proxy.write(("RESERVE", pool, token, units, "PX", ttl_ms, *create), id)
 
     @_call
-    def claim(self, pool: str, token: str, *, id: str | None = None) -> Steps[Outcome]:
+    def claim(self, pool: str, token: str, *, id: ID | None = None) -> Steps[Outcome]:
         """Sells the units that `token` holds. The result is their number."""
         return self._proxy.write(("CLAIM", pool, token), id)
 
     @_call
-    def unreserve(self, pool: str, token: str, *, id: str | None = None) -> Steps[Outcome]:
+    def unreserve(self, pool: str, token: str, *, id: ID | None = None) -> Steps[Outcome]:
         """Returns the units that `token` holds. The result is their number."""
         return self._proxy.write(("UNRESERVE", pool, token), id)
 
     @_call
-    def refund(self, pool: str, units: int, *, id: str | None = None) -> Steps[Outcome]:
+    def refund(self, pool: str, units: int, *, id: ID | None = None) -> Steps[Outcome]:
         """Takes back sold units. The result is how many."""
         return self._proxy.write(("REFUND", pool, units), id)
 

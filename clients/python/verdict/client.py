@@ -80,7 +80,7 @@ class Batch(Calls):
 
     def __init__(self, client: Verdict) -> None:
         super().__init__(client._codec, client._timeout)
-        self._client = client
+        self._client, self._proxy = client, client._proxy
         self._calls: list[Steps[Any]] = []
 
     def _run(self, steps: Steps[Any]) -> None:

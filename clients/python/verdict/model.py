@@ -6,6 +6,9 @@ from dataclasses import dataclass
 from typing import Any, Literal, NamedTuple
 
 
+ID = str | tuple[str, int]  # a request ID, perhaps with the `since` of its first Unknown
+
+
 def new_id() -> str:
     """Returns a request ID, which is a UUIDv7. Settle its write within the retention period, five minutes by default."""
     now, noise = f"{time.time_ns() // 1_000_000:012x}", os.urandom(9).hex()
@@ -56,10 +59,12 @@ class Unknown(_Outcome):
     """The write may have taken effect, or may yet. Send it again with this ID, or cancel it.
 
     If `reason` begins with EXPIRED, it is too late for either: read the key.
+    Give the ID as the pair (id, since). It then gets EXPIRED if a restore may have lost the write, whatever any clock said.
     """
 
     reason: str
     won: None = None
+    since: int = 0  # a term of the write's group, from before its first attempt
 
 
 Outcome = Committed | NotApplied | Unknown

@@ -1,6 +1,6 @@
 """Chooses a command's connection. Replies come in order, so a command that waits holds up all behind it.
 
-Each group therefore has a connection. A wrong guess at a command's group costs only that separation.
+Each group therefore has a connection.
 """
 
 import json
@@ -10,6 +10,7 @@ from .wire import Codec, Command, Word
 
 _SLOTS = 16384
 _MAY_BLOCK = {"CHANGES", "XREAD", "XREADGROUP", "BLPOP", "BRPOP", "BLMPOP", "BLMOVE", "BRPOPLPUSH", "BZPOPMIN", "BZPOPMAX", "BZMPOP"}
+_KEY_AT = dict.fromkeys("TXN MSETEX XGROUP BITOP LMPOP ZMPOP".split(), 2) | dict.fromkeys("EVAL EVALSHA SCANV BLMPOP BZMPOP".split(), 3)
 _LONGEST_WAIT = 5  # seconds for which the server lets a write with an ID block
 _FOREVER = 1 << 21  # seconds
 _CART_LISTS = 16  # the tags of the carts' records
@@ -26,17 +27,26 @@ def place_of(command: Command, groups: int, codec: Codec) -> int | None:
     at, name = _inner(command)
     if name in _MAY_BLOCK:
         return None
+    if name == "CART" and _name(command, at + 1) == "WAIT":  # the waits of one connection run side by side
+        return groups + sum(_word(command, at + 2, codec)) % _CART_LISTS
+    return slot_of(key_of(command, codec)) * groups // _SLOTS
+
+
+def key_of(command: Command, codec: Codec) -> bytes:
+    """Returns a command's first key."""
+    at, name = _inner(command)
     if name == "CART":
-        cart_list = sum(_word(command, at + 2, codec)) % _CART_LISTS
-        if _name(command, at + 1) == "WAIT":  # the waits of one connection run side by side
-            return groups + cart_list
-        key = b"carts:%d" % cart_list
-    elif name.startswith("EVAL") or name == "SCANV" or name == "TXN" and _name(command, at + 1) == "THEN":
-        key = _word(command, at + 3, codec)
-    else:
-        key = _word(command, at + (2 if name in ("TXN", "MSETEX") else 1), codec)
+        return b"{carts:%d}" % (sum(_word(command, at + 2, codec)) % _CART_LISTS)
+    if name == "XREADGROUP":
+        at = next((i for i in range(at + 4, len(command)) if _name(command, i) == "STREAMS"), at)
+    elif name == "TXN" and _name(command, at + 1) == "THEN":
+        at += 1
+    return _word(command, at + _KEY_AT.get(name, 1), codec)
+
+
+def slot_of(key: bytes) -> int:
     tag, closed, _ = key.partition(b"{")[2].partition(b"}")
-    return crc_hqx(tag if tag and closed else key, 0) % _SLOTS * groups // _SLOTS
+    return crc_hqx(tag if tag and closed else key, 0) % _SLOTS
 
 
 def wait_of(command: Command) -> float:

@@ -37,9 +37,12 @@ class Codec:
         self.encoding: str = self._encoder.encoding
 
     def encode(self, word: Word) -> bytes:
-        if type(word) is str:
-            return word.encode(self.encoding, "surrogateescape")
-        return b"%d" % word if type(word) is int else bytes(self._encoder.encode(word))
+        try:
+            if type(word) is str:
+                return word.encode(self.encoding, "surrogateescape")
+            return b"%d" % word if type(word) is int else bytes(self._encoder.encode(word))
+        except (redis.DataError, UnicodeEncodeError) as e:
+            raise Refused(str(e)) from None
 
     def pack(self, command: Command) -> bytes:
         encoding, parts = self.encoding, [b"*%d\r\n" % len(command)]
@@ -47,7 +50,7 @@ class Codec:
             for word in command:
                 data = word.encode(encoding, "surrogateescape") if type(word) is str else self.encode(word)
                 parts.append(b"$%d\r\n%b\r\n" % (len(data), data))
-        except (redis.DataError, UnicodeEncodeError) as e:
+        except UnicodeEncodeError as e:
             raise Refused(str(e)) from None
         return b"".join(parts)
 

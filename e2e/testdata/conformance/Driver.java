@@ -37,7 +37,9 @@ final class Driver {
     }
 
     private static CompletableFuture<?> call(Verdict v, String[] w) {
-        Verdict by = w.length == 1 || w[1].equals("-") ? v : v.withId(w[1]);
+        String[] id = (w.length == 1 ? "-" : w[1]).split("/");
+        long since = id.length == 2 && id[1].matches("[0-9]+") ? Long.parseLong(id[1]) : 0;
+        Verdict by = id[0].equals("-") ? v : v.withId(id[0], since);
         return switch (w[0]) {
             case "id" -> CompletableFuture.completedFuture(Verdict.newId());
             case "hold" -> by.hold(from(w, 4), w[2], Long.parseLong(w[3]));
@@ -58,7 +60,7 @@ final class Driver {
             case "write" -> by.write(from(w, 2));
             case "wins" -> by.write(from(w, 2)).thenApply(o -> ((Outcome.Committed) o).won());
             case "incr" -> by.write("INCRBY", w[2], 1);
-            case "cancel" -> v.cancel(w[2], w[1]);
+            case "cancel" -> v.cancel(w[2], id[0], since);
             case "get" -> v.get(from(w, 1));
             case "ttl" -> v.ttlMs(w[1]);
             case "read" -> v.read(from(w, 1));

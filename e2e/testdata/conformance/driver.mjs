@@ -11,6 +11,11 @@ async function follow(prefix) {
   }
 }
 
+function stored(word) {
+  const [id, since] = word?.split("/") ?? [];
+  return { id, since: since && +since };
+}
+
 const calls = {
   id: newId,
   hold: (id, token, ms, ...seats) => v.hold(seats, token, +ms, { id }),
@@ -35,8 +40,8 @@ const calls = {
   refund: (id, pool, n) => v.refund(pool, +n, { id }),
   write: (id, ...command) => v.write(command, { id }),
   wins: (id, ...command) => v.write(command, { id }).then((o) => String(o.won)),
-  incr: (id, key) => v.write(["INCRBY", key, 1], { id }),
-  cancel: (id, key) => v.cancel(key, id),
+  incr: (id, key) => v.write(["INCRBY", key, 1], stored(id)),
+  cancel: (id, key) => v.cancel(key, stored(id).id, stored(id)),
   pool: (pool) => v.pool(pool).then((p) => `${p.limit} ${p.sold} ${p.held}`),
   cart: (name, ...items) => {
     const units = items.map((item) => item.split("=")).filter(([, n]) => n).map(([pool, n]) => [pool, +n]);

@@ -82,6 +82,11 @@ def cart(name, *items):
     return v.confirm_cart(name, [item for item in items if "=" not in item], units)
 
 
+def stored(word):
+    id, _, since = (word or "").partition("/")
+    return (id, int(since)) if since else word
+
+
 def call(words):
     match words:
         case ["id"]:
@@ -132,9 +137,9 @@ def call(words):
         case ["wins", id, *command]:
             return str(v.write(*command, id=id).won).lower()
         case ["incr", id, key]:
-            return v.write("INCRBY", key, 1, id=id)
+            return v.write("INCRBY", key, 1, id=stored(id))
         case ["cancel", id, key]:
-            return v.cancel(key, id)
+            return v.cancel(key, stored(id))
         case ["pool", pool]:
             return "{0.limit} {0.sold} {0.held}".format(v.pool(pool))
         case ["cart", *rest]:

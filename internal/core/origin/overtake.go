@@ -25,7 +25,7 @@ func (ws *writes) sendOvertaking() {
 		f := &message.Forward{Stream: ws.fastStream(), Term: ws.term}
 		for ; len(rest) > 0 && len(f.Proposals) < fate.MaxMessage/overhead; rest = rest[1:] {
 			if p := ws.at(rest[0]); p != nil && ws.fence(p) && !ws.unvetted(p) {
-				f.Proposals = append(f.Proposals, message.Proposal{Serial: rest[0], ID: p.req.ID, Write: p.req.Write, Room: p.room})
+				f.Proposals = append(f.Proposals, message.Proposal{Serial: rest[0], ID: p.req.ID, Write: p.req.Write, Room: p.room, Since: p.req.Since})
 				f.Due, p.everSent = rest[0], true
 			}
 		}

@@ -7,10 +7,15 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
 
 /** Sends a command until it is answered. The proxy sees it through nodes' failures, and this through the proxy's own. */
-record Attempts(Connections connections, long timeoutNanos) {
+record Attempts(Connections connections, long timeoutNanos, Terms terms) {
     private static final long LONGEST_PAUSE_NANOS = 100_000_000;
+
+    Attempts(Connections connections, long timeoutNanos) {
+        this(connections, timeoutNanos, new Terms());
+    }
 
     /** Returns until when a call that begins now is tried. */
     long deadline() {
@@ -31,27 +36,56 @@ record Attempts(Connections connections, long timeoutNanos) {
         return new Question(command, deadline, false).attempt();
     }
 
-    /** Sends a write under the ID, or under new ones if that is null. */
-    CompletableFuture<Outcome> write(Command command, String id, long deadline) {
+    /** Sends a write under the ID, or under new ones if that is null. since is the term that was stored with the ID, or 0. */
+    CompletableFuture<Outcome> write(Command command, String id, long since, long deadline) {
+        if (command.name(0).equals("SINCE")) return write(command, id, 0, 0, deadline);
+        if (since != 0) return write(command, id, since, since, deadline);
+        byte[] key = Places.keyOf(command);
+        int slot = Places.slotOf(key);
+        CompletableFuture<?> located = terms.of(slot) != 0 ? completedFuture(null) : ask(new Command("LOCATE", key), deadline)
+            .thenAccept(reply -> terms.locate(slot, (Long) ((List<?>) reply).get(0), (Long) ((List<?>) reply).get(1)));
+        return located.handle((ignored, failure) -> cause(failure)).thenCompose(failure -> {
+            if (failure instanceof UnavailableException e) {
+                return completedFuture(id == null ? new Outcome.NotApplied(Verdict.newId(), "not-ready") : new Outcome.Unknown(id, e.getMessage(), 0));
+            }
+            return write(command, id, 0, terms.of(slot), deadline).thenApply(outcome -> { // after a refusal too, which the write will repeat
+                if (outcome instanceof Outcome.Committed committed) terms.note(slot, committed.position());
+                return outcome;
+            });
+        });
+    }
+
+    /** Resends have SINCE, so that none runs anew after a restore. A first attempt needs none, and the proxy bundles those without. */
+    private CompletableFuture<Outcome> write(Command command, String id, long firstSince, long since, long deadline) {
         String used = id == null ? Verdict.newId() : id;
-        return settle(used, new Command("REQ", used, command), deadline, id == null).thenCompose(outcome -> {
+        var attempts = new Question(new Command("REQ", used, since(firstSince), command), deadline, true);
+        attempts.resend = () -> new Command("REQ", used, since(since), command);
+        return settle(used, since, attempts, id == null).thenCompose(outcome -> {
             // A write that waits too long is cancelled. An ID that nobody has stored can be replaced.
             boolean cancelled = outcome instanceof Outcome.NotApplied refusal && refusal.reason().equals("cancelled");
-            return cancelled && id == null && !hasPassed(deadline) ? write(command, null, deadline) : completedFuture(outcome);
+            return cancelled && id == null && !hasPassed(deadline) ? write(command, null, firstSince, since, deadline) : completedFuture(outcome);
         });
     }
 
-    /** Sends REQ or CANCEL. An ID is fresh if nobody else can have sent it. */
-    CompletableFuture<Outcome> settle(String id, Command command, long deadline, boolean fresh) {
-        return new Question(command, deadline, true).attempt().thenApply(verdict -> outcomeOf(id, (List<?>) verdict)).exceptionallyCompose(failure -> {
+    CompletableFuture<Outcome> cancel(String key, String id, long since) {
+        return settle(id, since, new Question(new Command("CANCEL", key, id, since(since)), deadline(), true), false);
+    }
+
+    private static List<Object> since(long term) {
+        return term == 0 ? List.of() : List.of("SINCE", term);
+    }
+
+    /** Makes the attempts of a REQ or a CANCEL. An ID is fresh if nobody else can have sent it. */
+    private CompletableFuture<Outcome> settle(String id, long since, Question attempts, boolean fresh) {
+        return attempts.attempt().thenApply(verdict -> outcomeOf(id, since, (List<?>) verdict)).exceptionallyCompose(failure -> {
             if (!(cause(failure) instanceof UnavailableException e)) return failedFuture(failure);
-            return completedFuture(fresh && e.unexecuted ? new Outcome.NotApplied(id, "not-ready") : new Outcome.Unknown(id, e.getMessage()));
+            return completedFuture(fresh && e.unexecuted ? new Outcome.NotApplied(id, "not-ready") : new Outcome.Unknown(id, e.getMessage(), since));
         });
     }
 
-    private static Outcome outcomeOf(String id, List<?> verdict) {
+    private static Outcome outcomeOf(String id, long since, List<?> verdict) {
         if (verdict.get(0).equals("not-applied")) return new Outcome.NotApplied(id, (String) verdict.get(1));
-        if (verdict.size() < 7) return new Outcome.Unknown(id, "the proxy is too old to say who won; upgrade it");
+        if (verdict.size() < 7) return new Outcome.Unknown(id, "the proxy is too old to say who won; upgrade it", since);
         var position = new Outcome.Position((Long) verdict.get(1), (Long) verdict.get(2), (Long) verdict.get(3), (Long) verdict.get(4));
         Object result = verdict.get(5);
         if (result instanceof ErrorReply error) return new Outcome.Committed(id, position, null, error.text(), false);
@@ -64,6 +98,7 @@ record Attempts(Connections connections, long timeoutNanos) {
         private final Command command;
         private final long deadline;
         private final boolean writes;
+        private Supplier<Command> resend; // if later attempts differ from the first
         private boolean first = true, unexecuted = true;
 
         Question(Command command, long deadline, boolean writes) {
@@ -73,7 +108,7 @@ record Attempts(Connections connections, long timeoutNanos) {
         }
 
         CompletableFuture<Object> attempt() {
-            connections.send(command).thenAccept(this::judge).exceptionally(failure -> {
+            connections.send(first || resend == null ? command : resend.get()).thenAccept(this::judge).exceptionally(failure -> {
                 answer.completeExceptionally(failure);
                 return null;
             });

@@ -11,7 +11,7 @@ import java.util.function.Predicate;
 record Carts(Attempts proxy, long blockMs) {
     CompletableFuture<CartState> begin(String cart, Command command) {
         long deadline = proxy.deadline();
-        return proxy.write(command, null, deadline).thenCompose(outcome -> {
+        return proxy.write(command, null, 0, deadline).thenCompose(outcome -> {
             if (!(outcome instanceof Outcome.Committed begun)) return completedFuture(CartState.PENDING);
             if (begun.error() != null && begun.error().startsWith("BADCART")) throw new RefusedException(begun.error());
             if (begun.error() != null) return completedFuture(CartState.PENDING);

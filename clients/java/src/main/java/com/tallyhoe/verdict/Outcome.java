@@ -17,8 +17,9 @@ public sealed interface Outcome {
     /**
      * The write may have taken effect, or may yet. Send it again with this ID, or cancel it.
      * If reason begins with EXPIRED, it is too late for either: read the key.
+     * Give since with the ID. It then gets EXPIRED if a restore may have lost the write, whatever any clock said.
      */
-    record Unknown(String id, String reason) implements Outcome {}
+    record Unknown(String id, String reason, long since) implements Outcome {}
 
     /** A write's place in its group's log. */
     record Position(long group, long term, long index, long offset) {}

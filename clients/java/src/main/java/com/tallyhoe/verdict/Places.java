@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 /**
  * Chooses a command's connection. Replies come in order, so a command that waits holds up all behind it.
- * Each group therefore has a connection. A wrong guess at a command's group costs only that separation.
+ * Each group therefore has a connection.
  */
 record Places(int groups) {
     /** The place of a command that may block, and so needs a connection to itself. */
@@ -28,24 +28,36 @@ record Places(int groups) {
     int of(Command command) {
         if (command.waitNanos() > 0) return ALONE;
         int at = command.start();
+        String name = command.name(at);
+        if (name.equals("CHANGES") || name.startsWith("XREAD")) return ALONE;
+        // The waits of one connection run side by side, so a slow one delays only the replies of others.
+        if (name.equals("CART") && command.name(at + 1).equals("WAIT")) return groups + listOf(command.word(at + 2));
+        return slotOf(keyOf(command)) * groups / SLOTS;
+    }
+
+    /** Returns a command's first key. */
+    static byte[] keyOf(Command command) {
+        int at = command.start();
         return switch (command.name(at)) {
-            case "CHANGES", "XREAD", "XREADGROUP" -> ALONE;
-            case "CART" -> ofCart(command.name(at + 1), command.word(at + 2));
-            case "EVAL", "EVALSHA", "SCANV" -> groupOf(command.word(at + 3));
-            case "TXN" -> groupOf(command.word(at + (command.name(at + 1).equals("THEN") ? 3 : 2)));
-            case "MSETEX" -> groupOf(command.word(at + 2));
-            default -> groupOf(command.word(at + 1));
+            case "CART" -> ("{carts:" + listOf(command.word(at + 2)) + "}").getBytes(ISO_8859_1);
+            case "EVAL", "EVALSHA", "SCANV", "BLMPOP", "BZMPOP" -> command.word(at + 3);
+            case "MSETEX", "XGROUP", "BITOP", "LMPOP", "ZMPOP" -> command.word(at + 2);
+            case "TXN" -> command.word(at + (command.name(at + 1).equals("THEN") ? 3 : 2));
+            case "XREADGROUP" -> {
+                for (at += 4; !command.name(at).matches("STREAMS|"); ) at++;
+                yield command.word(at + 1);
+            }
+            default -> command.word(at + 1);
         };
     }
 
-    /** The waits of one connection run side by side, so a slow one delays only the replies of others. */
-    private int ofCart(String verb, byte[] cart) {
+    private static int listOf(byte[] cart) {
         int list = 0;
         for (byte b : cart) list = (list + (b & 0xff)) % CART_LISTS;
-        return verb.equals("WAIT") ? groups + list : groupOf(("carts:" + list).getBytes(ISO_8859_1));
+        return list;
     }
 
-    private int groupOf(byte[] key) {
+    static int slotOf(byte[] key) {
         String text = new String(key, ISO_8859_1);
         int open = text.indexOf('{'), close = text.indexOf('}', open + 1);
         boolean tagged = open >= 0 && close > open + 1;
@@ -54,6 +66,6 @@ record Places(int groups) {
             crc ^= (key[i] & 0xff) << 8;
             for (int bit = 0; bit < 8; bit++) crc = (crc << 1 ^ ((crc & 0x8000) == 0 ? 0 : 0x1021)) & 0xffff;
         }
-        return crc % SLOTS * groups / SLOTS;
+        return crc % SLOTS;
     }
 }

@@ -26,6 +26,7 @@ public final class Verdict implements AutoCloseable {
     private final Attempts proxy;
     private final long blockMs;
     private final String id; // or null, if each write makes its own
+    private final long since; // or 0
 
     /** The URL is redis://[user:password@]host:port, the same with rediss:// for TLS, or unix:///path. The timeout is five seconds. */
     public Verdict(String url) {
@@ -39,14 +40,15 @@ public final class Verdict implements AutoCloseable {
 
     /** With rediss://, tls replaces the JVM's default context. */
     public Verdict(String url, Duration timeout, SSLContext tls) {
-        this(new Attempts(new Connections(new Endpoint(url, tls), timeout.toNanos()), timeout.toNanos()), null);
+        this(new Attempts(new Connections(new Endpoint(url, tls), timeout.toNanos()), timeout.toNanos()), null, 0);
         if (timeout.toNanos() <= 0) throw new IllegalArgumentException("the timeout must be above 0");
     }
 
-    private Verdict(Attempts proxy, String id) {
+    private Verdict(Attempts proxy, String id, long since) {
         this.proxy = proxy;
         this.blockMs = Math.max(1, Math.min(1000, proxy.timeoutNanos() / 2_000_000));
         this.id = id;
+        this.since = since;
     }
 
     /** Returns a request ID, which is a UUIDv7. Settle its write within the retention period, five minutes by default. */
@@ -57,7 +59,12 @@ public final class Verdict implements AutoCloseable {
 
     /** Returns a view of this client for one write whose ID you have stored: {@code v.withId(id).hold(...)}. A cart needs none. */
     public Verdict withId(String id) {
-        return new Verdict(proxy, Objects.requireNonNull(id));
+        return withId(id, 0);
+    }
+
+    /** The same, with the since of the write's first {@link Outcome.Unknown}. */
+    public Verdict withId(String id, long since) {
+        return new Verdict(proxy, Objects.requireNonNull(id), since);
     }
 
     /** Refuses new calls. Those that have begun go on to their outcomes, and then close their connections. */
@@ -68,12 +75,17 @@ public final class Verdict implements AutoCloseable {
 
     /** Makes any write, which takes effect at most once for its ID. A word is a string, a number, a byte[], or a collection of those. */
     public CompletableFuture<Outcome> write(Object... command) {
-        return call(() -> proxy.write(new Command(command).resendable(), id, proxy.deadline()));
+        return call(() -> proxy.write(new Command(command).resendable(), id, since, proxy.deadline()));
     }
 
     /** Makes the ID of a write to key void, unless that has committed. */
     public CompletableFuture<Outcome> cancel(String key, String id) {
-        return call(() -> proxy.settle(id, new Command("CANCEL", key, id), proxy.deadline(), false));
+        return cancel(key, id, 0);
+    }
+
+    /** The same, with the since of the write's first {@link Outcome.Unknown}. */
+    public CompletableFuture<Outcome> cancel(String key, String id, long since) {
+        return call(() -> proxy.cancel(key, id, since));
     }
 
     /** Makes any read. Its reply is null, a String, a Long or a List. */
@@ -110,7 +122,7 @@ public final class Verdict implements AutoCloseable {
             return proxy.ask(new Command("EXISTS", seats), proxy.deadline()).handle((taken, failure) -> {
                 if (Attempts.cause(failure) instanceof UnavailableException) return unsent("not-ready");
                 if (failure != null) return CompletableFuture.<Outcome>failedFuture(failure);
-                return taken.equals(0L) ? proxy.write(hold, null, proxy.deadline()) : unsent("taken");
+                return taken.equals(0L) ? proxy.write(hold, null, 0, proxy.deadline()) : unsent("taken");
             }).thenCompose(outcome -> outcome);
         });
     }

@@ -1,0 +1,42 @@
+// The latest term that each group is known to have had, for SINCE.
+import { Refused, slotOfKey } from "./connection.mjs";
+
+/** @typedef {{group: number, term: number}} Term */
+
+export class Terms {
+  /** @type {Map<number, number>} by slot, as LOCATE has said */
+  #groups = new Map();
+  /** @type {Map<number | undefined, number>} by group */
+  #terms = new Map();
+  #proxy;
+
+  /** @param {import("./connection.mjs").Connections} proxy */
+  constructor(proxy) {
+    this.#proxy = proxy;
+  }
+
+  /** Returns that of a key's group, or 0. @param {string} key */
+  of(key) {
+    return this.#terms.get(this.#groups.get(slotOfKey(key))) ?? 0;
+  }
+
+  /** Asks the proxy first. @param {string} key @param {number} deadline */
+  async locate(key, deadline) {
+    try {
+      const [group, term] = await this.#proxy.askUntil(deadline, "LOCATE", [key]);
+      this.#groups.set(slotOfKey(key), group);
+      this.note(key, { group, term });
+    } catch (e) {
+      // The write will be refused too, in its own words. But a refused login ends the connection, which would leave the write unknown.
+      if (!(e instanceof Refused && e.message.startsWith("ERR"))) throw e;
+    }
+    return this.of(key);
+  }
+
+  /** Takes the position of a write to a key. @param {string} key @param {Term} position */
+  note(key, { group, term }) {
+    const slot = slotOfKey(key);
+    if (this.#groups.get(slot) !== group) this.#groups.delete(slot);
+    this.#terms.set(group, Math.max(term, this.#terms.get(group) ?? 0));
+  }
+}

@@ -1,0 +1,16 @@
+/** @typedef {{group: number, term: number}} Term */
+export class Terms {
+    /** @param {import("./connection.mjs").Connections} proxy */
+    constructor(proxy: import("./connection.mjs").Connections);
+    /** Returns that of a key's group, or 0. @param {string} key */
+    of(key: string): number;
+    /** Asks the proxy first. @param {string} key @param {number} deadline */
+    locate(key: string, deadline: number): Promise<number>;
+    /** Takes the position of a write to a key. @param {string} key @param {Term} position */
+    note(key: string, { group, term }: Term): void;
+    #private;
+}
+export type Term = {
+    group: number;
+    term: number;
+};
