@@ -2,24 +2,30 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tallyhoe/verdict/internal/server"
+	"github.com/tallyhoe/verdict/internal/server/backup"
 )
 
 func init() {
 	cmd := &cobra.Command{
-		Use:   "upgrade status|finalize",
-		Short: "Show the nodes' releases, or finish an upgrade",
+		Use:   "upgrade status|compare|finalize",
+		Short: "Show the nodes' releases, compare their data, or finish an upgrade",
 		Long: `A cluster has one level, which fixes its formats on disk and between nodes. Releases that
 support that level serve together, so nodes are upgraded one at a time, and can go back.
 
 'status' shows each node's release, the cluster's level, and what keeps it from rising.
+
+'compare' reads every replica of every group at one instant, and exits with 1 if two differ, or one
+cannot be read. Nodes of the earlier release take part too. It cannot run beside a backup.
 
 'finalize' raises the level to the newest that the nodes support, while the cluster serves.
 It needs an answer from every node. Afterwards the earlier release refuses to start, and
@@ -28,7 +34,7 @@ that cannot be undone. If the level is the newest already, it changes nothing.
 Nodes whose folders are from before level 10 serve no client until 'finalize'. There it needs
 an answer from most nodes, and the others follow when they start with this release.`,
 		Example:   "  verdict upgrade status\n  verdict upgrade finalize",
-		ValidArgs: []string{"status", "finalize"},
+		ValidArgs: []string{"status", "compare", "finalize"},
 		Args:      cobra.MatchAll(cobra.ExactArgs(1), cobra.OnlyValidArgs),
 	}
 	r := newSlowRemote(cmd, 2*time.Minute)
@@ -37,6 +43,9 @@ an answer from most nodes, and the others follow when they start with this relea
 	// would be pinned for good. Give it to salvage a cluster whose other nodes are lost. See journal/212-no-client-below-level-10.md.
 	cmd.Flags().StringSliceVar(&req.Gone, "gone", nil, "lost `nodes` that finalize need not count, for folders from before level 10")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if args[0] == "compare" {
+			return compareReplicas(cmd, r)
+		}
 		var u server.Upgrade
 		if err := r.admin(cmd.Context(), "upgrade-"+args[0], req, &u); err != nil {
 			return err
@@ -51,6 +60,31 @@ an answer from most nodes, and the others follow when they start with this relea
 		return nil
 	}
 	root.AddCommand(cmd)
+}
+
+func compareReplicas(cmd *cobra.Command, r *remote) error {
+	differences, err := backup.Compare(cmd.Context(), r.askForPieces(), groupProgress(cmd, "compared"))
+	if err == nil && len(differences) > 0 {
+		err = errors.New("some replicas differ; restart no node, and see \"Replicas differ\" in the page on troubleshooting")
+	}
+	out := cmd.OutOrStdout()
+	if r.json {
+		return cmp.Or(printJSON(out, differences), err)
+	}
+	for _, d := range differences {
+		fmt.Fprintf(out, "Group %d has %d different copies:\n", d.Group, len(d.Copies))
+		for _, c := range d.Copies {
+			fmt.Fprintf(out, "  %s: %d keys, at version %d", strings.Join(c.Nodes, ", "), c.Keys, c.Version)
+			if len(c.Unlike) > 0 {
+				fmt.Fprintf(out, "; unlike the first in %q", c.Unlike)
+			}
+			fmt.Fprintln(out)
+		}
+	}
+	if err == nil {
+		fmt.Fprintln(out, "All replicas of every group have the same data.")
+	}
+	return err
 }
 
 func printUpgrade(w io.Writer, u server.Upgrade) {

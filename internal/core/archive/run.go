@@ -40,25 +40,81 @@ func NewRun(g cluster.GroupID, after message.EntryID, entries []*raftpb.Entry) R
 	return r
 }
 
-// Replay applies the entries of r that m lacks, up to the index end. It returns the number of writes in them.
-func (r Run) Replay(m *machine.Machine, end uint64) (writes int, err error) {
-	if r.Last.Index <= m.Applied.Index {
-		return 0, nil
+// A Replay is one group's state, as runs are applied to it.
+type Replay struct {
+	*machine.Machine
+	Writes    int    // in the entries so far
+	Ambiguous uint64 // the index of the first that was, or 0; see [machine.Result]
+}
+
+// Spoiled is the error of a replay that has not come to the state which the cluster had.
+type Spoiled struct {
+	Group cluster.GroupID
+	Sound uint64 // up to this index, nothing speaks against it
+	Why   string
+}
+
+func (s *Spoiled) Error() string {
+	return fmt.Sprintf("the replay of group %d does not give the data that the cluster had: %s", s.Group, s.Why)
+}
+
+// Apply applies the entries of r that p lacks, up to the index end. Later ones serve only to check the state.
+func (p *Replay) Apply(r Run, end uint64) error {
+	if r.Last.Index <= p.Applied.Index {
+		return nil
 	}
 	at := r.After
-	for data := r.Data; len(data) > 0 && m.Applied.Index < end; {
+	for data := r.Data; len(data) > 0; {
 		if len(data) < EntryHead || uint64(len(data)-EntryHead) < uint64(le.Uint32(data[9:])) {
-			return writes, errors.New("an entry is cut short")
+			return errors.New("an entry is cut short")
 		}
 		size := EntryHead + int(le.Uint32(data[9:]))
 		next := message.EntryID{Term: le.Uint64(data), Index: at.Index + 1}
-		if next.Index > m.Applied.Index {
-			if at != m.Applied {
-				return writes, fmt.Errorf("group %d is at entry %+v, and the next follows %+v", r.Group, m.Applied, at)
+		e := &raftpb.Entry{Term: &next.Term, Index: &next.Index, Type: raftpb.EntryType(data[8]).Enum(), Data: data[EntryHead:size:size]}
+		switch {
+		case next.Index <= p.Applied.Index:
+		case p.Applied.Index >= end:
+			if p.DiffersFrom(e) {
+				return p.spoiled(r.Group, p.Agreed(), otherDigest)
 			}
-			writes += m.Apply(&raftpb.Entry{Term: &next.Term, Index: &next.Index, Type: raftpb.EntryType(data[8]).Enum(), Data: data[EntryHead:size:size]}).Writes
+		case at != p.Applied:
+			return fmt.Errorf("group %d is at entry %+v, and the next follows %+v", r.Group, p.Applied, at)
+		default:
+			if err := p.apply(r.Group, e); err != nil {
+				return err
+			}
 		}
 		at, data = next, data[size:]
 	}
-	return writes, nil
+	return nil
+}
+
+const otherDigest = "its digest differs from the leader's"
+
+func (p *Replay) apply(g cluster.GroupID, e *raftpb.Entry) (err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			sound := e.GetIndex() - 1
+			if p.KV.Rules().Level >= cluster.DigestLevel {
+				sound = p.Agreed()
+			}
+			err = p.spoiled(g, sound, fmt.Sprint(cause))
+		}
+	}()
+	res := p.Machine.Apply(e)
+	p.Writes += res.Writes
+	if res.Ambiguous && p.Ambiguous == 0 {
+		p.Ambiguous = e.GetIndex()
+	}
+	if res.Differs {
+		return p.spoiled(g, p.Agreed(), otherDigest)
+	}
+	return nil
+}
+
+func (p *Replay) spoiled(g cluster.GroupID, sound uint64, why string) error {
+	if p.Ambiguous != 0 {
+		sound = min(sound, p.Ambiguous-1)
+	}
+	return &Spoiled{g, sound, why}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/zeebo/xxh3"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tallyhoe/verdict/internal/core/kv"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
@@ -83,6 +84,17 @@ func (r *recentDigests) contradict(e Entry) bool {
 	}
 	r.agreed = leaders.Index
 	return false
+}
+
+// DiffersFrom reports whether e, which is a later entry, shows that m differs from its leader.
+func (m *Machine) DiffersFrom(e *raftpb.Entry) bool {
+	entry := Contents(e)
+	if len(entry) == 0 {
+		return false
+	}
+	m.digests.note(m)
+	leaders, named := entry.Checkpoint()
+	return named && leaders.Index <= m.Applied.Index && m.digests.contradict(entry)
 }
 
 // Agreed returns the last index at which m's state is known to have been its leader's, or else that of its snapshot.

@@ -1,9 +1,13 @@
 package machine
 
 import (
+	"math"
+
 	"github.com/tallyhoe/verdict/internal/core/eval"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/command"
+	"github.com/tallyhoe/verdict/internal/model/effect"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/model/value"
 )
 
@@ -12,19 +16,23 @@ import (
 
 // oldRoom says how much room the current entry has left for sequences, if its overcharge counts.
 //
-// The leaves of this state are those of the leader that answered the clients, unless either has loaded a snapshot. So they decide, as they
-// did in b01ab46a. But the log shows how far that leader foresaw a sequence to go: up to its last decided part, and at most one read further.
-// If the leaves would end it before that part, they are not the leader's, and it goes so far regardless. A part may then run twice, but none is lost.
+// The leader that answered the clients had leaves of its own. But the log shows how far it foresaw a sequence to go: up to the last
+// decided part. The next read did not fit its forecast, which bounds the room that it really had there. So a sequence goes
+// as far as that room allows, or as it would in b01ab46a if that is further. A part may then run twice, but is not lost.
 type oldRoom struct {
 	taken     eval.Overcharge
 	ambiguous bool // the entry is
+	margin    int  // by which the leader's forecast may have overrated the entry's reads so far
 
-	foreseen  int  // of the current sequence, the parts up to the last that is decided
-	overruled bool // the leaves would have ended it among those, and no read has followed them yet
+	foreseen int // so many parts of the current sequence
+	leaders  int // beyond those, the least that the leader can have been overcharged
 }
 
+// readMargin is by how much a forecast may overrate one read.
+const readMargin = command.ItemOverhead + value.Overhead
+
 func (r *oldRoom) beginSequence(w command.Write, level cluster.Level) {
-	r.foreseen, r.overruled = 0, false
+	r.foreseen, r.leaders = 0, math.MaxInt
 	if !overcharges(level) {
 		return
 	}
@@ -37,14 +45,24 @@ func (r *oldRoom) beginSequence(w command.Write, level cluster.Level) {
 
 // fits reports whether the i-th part of the current sequence is performed. It needs so much of the room that the meter has left.
 func (r *oldRoom) fits(i, needs, left int) bool {
-	fits := needs <= left-r.taken.Here
 	r.ambiguous = r.ambiguous || needs > left-r.taken.Most
-	if i < r.foreseen {
-		r.overruled = r.overruled || !fits
-		return true
+	r.margin += readMargin
+	if i == r.foreseen && i > 0 {
+		r.leaders = left - needs - r.margin
 	}
-	fits, r.overruled = fits || r.overruled, false
-	return fits
+	return i < r.foreseen || needs <= left-min(r.taken.Here, r.leaders)
+}
+
+// doFitting is do for a decided write behind an ambiguous entry. Its leader may have had a key that this state lacks, and all
+// replicas of b01ab46a may have stopped at it. An effect on such a key only takes its version, so that the group has a way back.
+func (m *Machine) doFitting(effects effect.List, at *outcome.Position) {
+	for i, e := range effects {
+		if !e.Kind.NeedsKey() || m.KV.Get(e.Key).Present() {
+			m.do(effects[i:i+1], at)
+		} else if e.Kind.TakesVersion() {
+			m.do(effect.List{{Kind: effect.TakeToken}}, at)
+		}
+	}
 }
 
 // overcharges reports whether some replica may overcharge an entry of that level. Below 11 there are no ranges.

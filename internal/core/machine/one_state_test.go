@@ -14,6 +14,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/core/kv"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/command"
+	"github.com/tallyhoe/verdict/internal/model/effect"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/model/room"
 	"github.com/tallyhoe/verdict/internal/model/value"
@@ -239,7 +240,7 @@ func TestAnOldSequenceGoesAsFarAsItsLeaderForesaw(t *testing.T) {
 	if own == 0 || own > all-20 || !res.Ambiguous {
 		t.Fatalf("by its own leaves the replica sold %d, with %+v", own, res)
 	}
-	for foreseen, want := range map[int]int{own - 10: own, own: own, own + 10: own + 11} {
+	for foreseen, want := range map[int]int{own - 10: own, own: own + 5, own + 10: own + 15} {
 		if got, res := sold(foreseen); got != want || !res.Ambiguous {
 			t.Errorf("with %d sales foreseen, and room for %d here: sold %d, want %d; ambiguous: %v", foreseen, own, got, want, res.Ambiguous)
 		}
@@ -318,6 +319,24 @@ func TestAReplicaFindsThatItDiffersFromItsLeader(t *testing.T) {
 		next := s.log[len(s.log)-1]
 		if same.Apply(next).Differs || !other.Apply(next).Differs || other.KV.Version() != same.KV.Version() {
 			t.Errorf("after a snapshot: %v; the wrong replica was not told from the right one, or their versions differ", reloads)
+		}
+	}
+}
+
+func TestOnlyAReplicaBehindAnAmbiguousEntryPassesOverAnEffectThatDoesNotFit(t *testing.T) {
+	misfit := command.AppendDecided(nil, 1, command.Premise{}, effect.List{{Kind: effect.Delete, Key: []byte("{t}gone")}, {Kind: effect.Put, Key: []byte("{t}c"), Value: []byte("1")}}, value.Int(1))
+	for _, c := range []struct{ lenient, ambiguous bool }{{true, true}, {true, false}, {false, true}} {
+		s := withASet(cluster.CollectionLevel)
+		s.Lenient = c.lenient
+		if c.ambiguous {
+			s.whole(pager{rand.New(rand.NewPCG(1, 0))}.draw(nil))
+		}
+		func() {
+			defer func() { _ = recover() }()
+			s.whole(misfit)
+		}()
+		if got := s.KV.Get([]byte("{t}c")).Present(); got != (c.lenient && c.ambiguous) {
+			t.Errorf("%+v: it went on: %v", c, got)
 		}
 	}
 }

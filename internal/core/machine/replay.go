@@ -27,14 +27,14 @@ type Replay struct {
 	room    int    // bytes that kept may still grow by
 	misfit  Misfit // no entry is applied after it
 
-	differs, ambiguous bool // some entry's [Result] has said so
+	differs bool // some entry's [Result] has said so
 }
 
 // NewReplay starts at a snapshot. It keeps about tail bytes of entries at most.
 func NewReplay(meta disk.SnapshotMeta, state *kv.State, tail int) *Replay {
 	at := message.EntryID{Term: meta.Term, Index: meta.Index}
 	state.HoldTranscripts(replayTranscripts)
-	return &Replay{machine: Machine{KV: state, Members: meta.Members, Applied: at}, base: at, room: tail}
+	return &Replay{machine: Machine{KV: state, Members: meta.Members, Applied: at, Lenient: true}, base: at, room: tail}
 }
 
 // Apply executes the next entry, which must be committed, and frees what has expired. Every member's log reaches settled.
@@ -50,7 +50,7 @@ func (r *Replay) Apply(e *raftpb.Entry, settled uint64) {
 	}()
 	res := r.machine.Apply(e)
 	stamped := res.Bytes > 0
-	r.differs, r.ambiguous = r.differs || res.Differs, r.ambiguous || res.Ambiguous
+	r.differs = r.differs || res.Differs
 	for r.machine.KV.Tidy() {
 	}
 	r.room -= EntryOverhead + len(e.Data)
@@ -67,5 +67,5 @@ func (r *Replay) Apply(e *raftpb.Entry, settled uint64) {
 func (r *Replay) Result() (*disk.Replayed, []*raftpb.Entry) {
 	m := &r.machine
 	return &disk.Replayed{Term: m.Applied.Term, Index: m.Applied.Index, Members: m.Members, BaseTerm: r.base.Term, BaseIndex: r.base.Index,
-		Misfit: string(r.misfit), Differs: r.differs, Ambiguous: r.ambiguous}, r.kept
+		Misfit: string(r.misfit), Differs: r.differs, Ambiguous: m.MetAmbiguous}, r.kept
 }

@@ -79,7 +79,11 @@ func (m *Machine) write(o *outcome.Outcome, id outcome.ID, w command.Write, offs
 			reply = errMisjudged
 			m.decided = onlyVersions(m.decided)
 		}
-		m.do(m.decided, &o.Position)
+		if m.Lenient && (m.MetAmbiguous || m.oldRoom.ambiguous) && overcharges(s.Rules().Level) {
+			m.doFitting(m.decided, &o.Position)
+		} else {
+			m.do(m.decided, &o.Position)
+		}
 		clear(m.decided)
 	case command.Sequence, command.DecidedParts:
 		reply = value.Int(m.perform(id, w, o.Position))

@@ -208,7 +208,7 @@ func (a *archiver) checkState(cut archiving.Cut) {
 	for n := max(base.next, cut.Base.From); n <= cut.To; n++ {
 		spent := n == base.next
 		for _, run := range a.segments[n-1] {
-			if _, err := run.Replay(groups[run.Group], cut.Tails[run.Group].Index); err != nil {
+			if err := (&archiving.Replay{Machine: groups[run.Group]}).Apply(run, cut.Tails[run.Group].Index); err != nil {
 				a.s.fail("archive-replay", "segment %d: %v", n, err)
 			}
 			spent = spent && run.Last.Index <= cut.Tails[run.Group].Index

@@ -5,13 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"sync/atomic"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyhoe/verdict/internal/core/archive"
 	"github.com/tallyhoe/verdict/internal/core/kv"
 	"github.com/tallyhoe/verdict/internal/core/machine"
+	"github.com/tallyhoe/verdict/internal/core/placement"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/server/backup"
 )
@@ -21,6 +22,9 @@ type Replayed struct {
 	Header backup.Header
 	Cut    archive.Cut
 	Writes int64 // that were replayed on the base
+
+	// Warning names the groups whose replay may not give what the cluster had, and the last cut before that. It is empty if there are none.
+	Warning string
 
 	groups []*machine.Machine
 }
@@ -33,17 +37,19 @@ func (r *Replayed) applySegments(ctx context.Context, store Store, last *segment
 	}
 	work, ctx := errgroup.WithContext(ctx)
 	queues := make([]chan part, len(r.groups))
-	var writes atomic.Int64
+	replays := make([]archive.Replay, len(r.groups))
+	var cuts []archive.Cut // of this base, as far as the segments have been read
 	for g, m := range r.groups {
-		queues[g] = make(chan part, readAhead)
+		queues[g], replays[g].Machine = make(chan part, readAhead), m
 		work.Go(func() error {
 			for p := range queues[g] {
 				for _, run := range p.runs {
-					n, err := run.Replay(m, r.Cut.Tails[run.Group].Index)
-					if err != nil {
+					err := replays[g].Apply(run, r.Cut.Tails[run.Group].Index)
+					if _, spoiled := errors.AsType[*archive.Spoiled](err); spoiled {
+						return err
+					} else if err != nil {
 						return unusable(segmentName(p.segment), err)
 					}
-					writes.Add(int64(n))
 				}
 			}
 			return nil
@@ -59,6 +65,9 @@ func (r *Replayed) applySegments(ctx context.Context, store Store, last *segment
 			if s.Archive != last.Archive {
 				return fmt.Errorf("%s and %s are from different archives", segmentName(s.Number), segmentName(last.Number))
 			}
+			if n := len(cuts); s.Cut.Base.Name == r.Cut.Base.Name && (n == 0 || cuts[n-1].Found != s.Cut.Found) {
+				cuts = append(cuts, s.Cut)
+			}
 			runs := map[cluster.GroupID][]archive.Run{}
 			for _, run := range s.runs {
 				runs[run.Group] = append(runs[run.Group], run)
@@ -73,16 +82,44 @@ func (r *Replayed) applySegments(ctx context.Context, store Store, last *segment
 			return nil
 		})
 	})
-	if err := work.Wait(); err != nil {
+	err := work.Wait()
+	sound, ambiguous := map[cluster.GroupID]uint64{}, []cluster.GroupID(nil)
+	for g, p := range replays {
+		r.Writes += int64(p.Writes)
+		if p.Ambiguous != 0 {
+			sound[cluster.GroupID(g)], ambiguous = p.Ambiguous-1, append(ambiguous, cluster.GroupID(g))
+		}
+	}
+	if spoiled, ok := errors.AsType[*archive.Spoiled](err); ok {
+		sound[spoiled.Group] = spoiled.Sound
+		return fmt.Errorf("%w; %s", err, lastSound(cuts, sound))
+	} else if err != nil {
 		return err
 	}
-	r.Writes = writes.Load()
+	if len(ambiguous) > 0 {
+		r.Warning = fmt.Sprintf("SOME WRITES MAY BE MISSING OR DOUBLED in %s, where entries of level 11 may have done something else in the cluster; compare those with your orders; %s",
+			placement.GroupNames(ambiguous), lastSound(cuts, sound))
+	}
 	for g, at := range r.Cut.Tails {
 		if r.groups[g].Applied != at {
 			return fmt.Errorf("the segments up to %s bring group %d to entry %+v, and not to the cut's %+v", segmentName(last.Number), g, r.groups[g].Applied, at)
 		}
 	}
 	return nil
+}
+
+// lastSound tells of the last of cuts that has no group beyond the given index.
+func lastSound(cuts []archive.Cut, sound map[cluster.GroupID]uint64) string {
+	for _, cut := range slices.Backward(cuts) {
+		within := true
+		for g, index := range sound {
+			within = within && cut.Tails[g].Index <= index
+		}
+		if within {
+			return "to restore the last sound cut, give --until " + FormatTime(cut.Found)
+		}
+	}
+	return "no cut is sound since the last base, but --until can name one of an earlier base"
 }
 
 // readAhead is how many segments are read at a time.

@@ -23,6 +23,12 @@ func (t *taker) findCut(ctx context.Context, copied *atomic.Int32) (end func()) 
 	if len(status.Groups) == 1 {
 		return func() {}
 	}
+	return t.keepCut(ctx, copied)
+}
+
+// keepCut is findCut for any number of groups.
+func (t *taker) keepCut(ctx context.Context, copied *atomic.Int32) (end func()) {
+	status := t.status.Load()
 	if status.Level.Old() { // its nodes cannot make one
 		t.noteApart("the upgrade is not finalized")
 		return func() {}

@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"io"
 	"os"
 	"runtime"
 	"unsafe"
@@ -41,7 +42,7 @@ const iocbWrite = 1 // IOCB_CMD_PWRITE
 
 // store makes both writes durable, or else reports that it has begun neither.
 func (q *kernelQueue) store(writes [2]Write) (errs [2]error, taken bool) {
-	if !q.prepare([2]*os.File{underlying(writes[0].File), underlying(writes[1].File)}) {
+	if !q.prepare([2]*os.File{underlying(writes[0].File), underlying(writes[1].File)}) || extends(q.files[0], writes[0]) || extends(q.files[1], writes[1]) {
 		return errs, false
 	}
 	var buffers runtime.Pinner
@@ -67,6 +68,13 @@ func (q *kernelQueue) store(writes [2]Write) (errs [2]error, taken bool) {
 		}
 	}
 	return errs, true
+}
+
+// extends reports whether w may end beyond f. Before Linux 6.7, ext4 set the new size after it had honoured RWF_DSYNC, so a power cut could undo it.
+// Seeking leaves the inode alone, which a stat does not where timestamps are fine only once they have been asked for.
+func extends(f *os.File, w Write) bool {
+	size, err := unix.Seek(int(f.Fd()), 0, io.SeekEnd)
+	return err != nil || w.At+int64(len(w.Data)) > size
 }
 
 // await returns once n writes have ended. If the kernel will not say how, it returns fewer events.

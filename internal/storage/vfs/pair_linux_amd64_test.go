@@ -37,3 +37,18 @@ func TestAStartWaitsForTheFilesThatTheKernelWasGivenWritesTo(t *testing.T) {
 	}
 	<-done
 }
+
+func TestTheKernelIsGivenNoWriteThatExtendsItsFile(t *testing.T) {
+	for longer := range 2 {
+		writes := createPair(t, t.TempDir())
+		writes[longer].At += Block
+		var p PairWriter
+		defer p.Close()
+		if _, taken := p.queue.store(writes); taken {
+			t.Errorf("it took a pair whose write %d extends its file", longer)
+		}
+		if a, b := p.Store(writes[0], writes[1]); a != nil || b != nil {
+			t.Fatal(a, b)
+		}
+	}
+}

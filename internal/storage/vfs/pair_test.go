@@ -16,6 +16,9 @@ func createPair(t *testing.T, dir string) (writes [2]Write) {
 		t.Cleanup(func() { f.Close() })
 		writes[i] = Write{File: f, Data: Buffer((i + 1) * Block), At: int64(i) * Block}
 		copy(writes[i].Data, name)
+		if err := f.Truncate(writes[i].At + int64(len(writes[i].Data))); err != nil {
+			t.Fatal(err)
+		}
 	}
 	return writes
 }
