@@ -91,7 +91,10 @@ func newNATClient(t *testing.T, connections int) *natClient {
 }
 
 func newNATClientOn(t *testing.T, connections int, wrap func(net.Conn) net.Conn) *natClient {
-	f := startFake(3, 3)
+	return newNATClientOf(t, startFake(3, 3), connections, wrap)
+}
+
+func newNATClientOf(t *testing.T, f *fakeCluster, connections int, wrap func(net.Conn) net.Conn) *natClient {
 	t.Cleanup(f.stop)
 	f.elect(1, 2)
 	f.elect(2, 3)
@@ -141,6 +144,25 @@ func TestANetworkThatIsDownIsProbedOnceInTwoSeconds(t *testing.T) {
 	if dials := c.dialled() - before; dials > 1+int(time.Since(began)/(2*time.Second)) {
 		t.Errorf("%d connections were opened in %v", dials, time.Since(began))
 	}
+}
+
+// The first probe meets the outage. If the next came only after ten election timeouts, it would be too late for the write.
+func TestAProbeThatFailedIsRepeatedSoonUnderALongElectionTimeout(t *testing.T) {
+	t.Parallel()
+	f := startFake(3, 3)
+	f.layout.Settings.ElectionTimeout = time.Second
+	c := newNATClientOf(t, f, 1, func(conn net.Conn) net.Conn { return conn })
+	before := c.dialled()
+	c.down.Store(true)
+	c.forget(t)
+	go func() {
+		for c.dialled() == before && t.Context().Err() == nil {
+			time.Sleep(time.Millisecond)
+		}
+		time.Sleep(10 * time.Millisecond) // for the dial to see that the network is down
+		c.down.Store(false)
+	}()
+	expect(t, c.Set(ctx, "seat", "ann", 0), client.Committed, true, nil)
 }
 
 // On another system too, the client cannot see what TCP has acknowledged.

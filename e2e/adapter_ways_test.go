@@ -2,13 +2,16 @@ package e2e
 
 import (
 	"errors"
+	"fmt"
 	"net"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/redis/go-redis/v9"
 
 	"github.com/tallyhoe/verdict/clients/goredis"
+	"github.com/tallyhoe/verdict/internal/model/syntax"
 )
 
 func TestIoredisSendsNothingLateOrOutsideItsTransaction(t *testing.T) {
@@ -18,7 +21,7 @@ func TestIoredisSendsNothingLateOrOutsideItsTransaction(t *testing.T) {
 	_, port, _ := net.SplitHostPort(startSidecar(t, startCluster(t, withoutElections)).addr)
 	for way := range strings.FieldsSeq(`offline offline-pipeline offline-transaction offline-script behind-a-block blocking-timeout
 		forgotten-script unpipelined-cut unpipelined-dropped-exec unpipelined-resent unpipelined-resent-without-multi
-		reconnect-on-error autopipelining no-resending no-offline-queue resp2`) {
+		reconnect-on-error overtaken-read overtaken-transaction autopipelining no-resending no-offline-queue resp2`) {
 		t.Run(way, func(t *testing.T) {
 			same(t, strings.TrimSpace(output(t, "", argv[0], append(argv[1:], port, way)...)), "ok")
 		})
@@ -70,5 +73,42 @@ func TestNoModeOfGoRedisPassesTheAdapterBy(t *testing.T) {
 		messages := r.Subscribe(ctx, "news")
 		_, err = messages.Receive(ctx)
 		must(t, errors.Join(err, messages.Close(), r.Close()))
+	}
+}
+
+func TestAResentPipelineDoesNotReadItsOwnFuture(t *testing.T) {
+	t.Parallel()
+	untimed(t)
+	ctx, port := bounded(t), startProxyKiller(t, startCluster(t, withoutElections))
+	r := goredis.Once(redis.NewClient(&redis.Options{Addr: "127.0.0.1:" + port, ReadTimeout: testTimeout}))
+	defer r.Close()
+	for key, want := range map[string]string{"lose:go": "REFUSED", "kept": "redis:"} {
+		p := r.Pipeline()
+		before, sum, after := p.Get(ctx, key), p.Incr(ctx, key), p.Get(ctx, key)
+		p.Exec(ctx)
+		same(t, strings.Fields(fmt.Sprint(before.Err()))[0], want)
+		same(t, fmt.Sprint(sum.Val(), after.Val()), "11")
+	}
+	program := tempFile(t, "future.py", `
+import asyncio, sys, redis, redis.asyncio, verdict
+def calls(library, key):
+    return verdict.once(library.Redis(host="127.0.0.1", port=int(sys.argv[1]))).pipeline(transaction=False).get(key).incr(key).get(key)
+async def awaited():
+    return await calls(redis.asyncio, "lose:asyncio").execute(raise_on_error=False)
+for before, *rest in calls(redis, "lose:sync").execute(raise_on_error=False), asyncio.run(awaited()), calls(redis, "safe").execute():
+    print(str(before).split()[0], *rest)
+`)
+	same(t, output(t, "", "env", "PYTHONPATH=../clients/python", needNewestRedisPy(t), "-B", program, port), "REFUSED 1 b'1'\nREFUSED 1 b'1'\nNone 1 b'1'\n")
+}
+
+func TestTheAdaptersKnowEveryRead(t *testing.T) {
+	for _, path := range []string{"../clients/python/verdict/adapter.py", "../clients/node/adapter.mjs"} {
+		_, list, _ := strings.Cut(textOf(t, path), "READS = ")
+		list, _, _ = strings.Cut(list, ".split(")
+		for _, row := range syntax.Commands {
+			if slices.Contains(strings.Fields(list), row.Name) != row.Reads {
+				t.Errorf("%s is wrong about whether %s only reads", path, row.Name)
+			}
+		}
 	}
 }

@@ -6,12 +6,17 @@
 package goredis
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"net"
+	"slices"
+	"sync/atomic"
 
 	"github.com/redis/go-redis/v9"
 
 	"github.com/tallyhoe/verdict/client"
+	"github.com/tallyhoe/verdict/internal/model/syntax"
 )
 
 // Once makes each call of r take effect at most once, however often r sends it, and returns r.
@@ -48,14 +53,55 @@ func (hook) ProcessPipelineHook(next redis.ProcessPipelineHook) redis.ProcessPip
 		for i, cmd := range cmds {
 			sent[i] = withID(cmd)
 		}
-		return next(ctx, sent)
+		err := next(ctx, sent)
+		return cmp.Or(refuseOvertakenReads(sent), err) // which may be only the redis.Nil of such a read
 	}
+}
+
+// errOvertaken has the code of a read that may simply be made again.
+var errOvertaken = errors.New("REFUSED this read was to be sent again after a later write, and might have seen that")
+
+// refuseOvertakenReads fails the reads that were sent again with a write behind them. A read is made anew each time.
+func refuseOvertakenReads(cmds []redis.Cmder) (err error) {
+	if len(cmds) > 0 && cmds[0].Name() == "multi" { // its reads are a part of its one write
+		return nil
+	}
+	writeFollows := false
+	for _, cmd := range slices.Backward(cmds) {
+		p, adapted := cmd.(*prefixed)
+		if !reads(cmd.Name()) {
+			writeFollows = true
+		} else if writeFollows && adapted && p.id.copies.Load() > 1 {
+			err = errOvertaken
+			cmd.SetErr(err)
+		}
+	}
+	return err
+}
+
+func reads(name string) bool {
+	row := syntax.Named([]byte(name))
+	return row != nil && row.Reads || slices.Contains([]string{"scan", "scanv", "changes", "dbsize", "keys"}, name)
+}
+
+// A countedID counts how often go-redis has written it.
+type countedID struct {
+	text   string
+	copies atomic.Int32
+}
+
+func (id *countedID) String() string { return id.text }
+
+func (id *countedID) MarshalBinary() ([]byte, error) {
+	id.copies.Add(1)
+	return []byte(id.text), nil
 }
 
 // A prefixed command is sent as its own args, and its reply goes to the caller's command.
 type prefixed struct {
 	redis.Cmder
 	args []any
+	id   countedID
 }
 
 func (p *prefixed) Args() []any { return p.args }
@@ -67,5 +113,7 @@ func withID(cmd redis.Cmder) redis.Cmder {
 		return cmd
 	}
 	args := cmd.Args()
-	return &prefixed{cmd, append(append(make([]any, 0, 2+len(args)), "once", client.NewID().String()), args...)}
+	p := &prefixed{Cmder: cmd, id: countedID{text: client.NewID().String()}}
+	p.args = append(append(make([]any, 0, 2+len(args)), "once", &p.id), args...)
+	return p
 }

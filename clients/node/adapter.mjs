@@ -7,6 +7,7 @@
 //  2. A command is not written once its caller has an answer, such as a timeout. If it has been, its connection is closed.
 //  3. A transaction's commands are written only behind its own MULTI, and its EXEC only behind all of them.
 //  4. An EXEC is written only on the connection that has its watches.
+//  5. A read is not written after a later write has been, since it is made anew each time.
 //
 // A command that breaks a rule still needs a reply, so PING or DISCARD takes its place.
 import { Command, ReplyError } from "ioredis";
@@ -14,10 +15,19 @@ import { newId } from "./id.mjs";
 
 /** @typedef {import("node:net").Socket} Socket */
 /** @typedef {{socket?: Socket}} Watch the connection on which a WATCH was first sent */
-/** @typedef {{commands: Command[], written: number, end?: Command}} Transaction from MULTI on; `written` counts its latest copy */
+/** @typedef {{commands: Command[], written: number, writes: boolean, end?: Command}} Transaction from MULTI on; `written` counts its latest copy */
 
 const ADAPTED = Symbol("once");
 const DISCARD = "*1\r\n$7\r\nDISCARD\r\n", PING = "*1\r\n$4\r\nPING\r\n";
+const OVERTAKEN = "REFUSED this read was to be sent again after a later write, and might have seen that";
+const ABORTED = "EXECABORT Transaction discarded because a part of it was lost or timed out";
+const READS = new Set(`
+  get getv mget exists strlen ttl pttl touch type getrange substr expiretime pexpiretime pool hget hmget hexists hstrlen hlen
+  hgetall hkeys hvals hscan hrandfield zcard zscore zmscore zrank zrevrank zscan zrandmember zcount zlexcount zrange zrevrange
+  zrangebyscore zrevrangebyscore zrangebylex zrevrangebylex zunion zinter zdiff zintercard scard sismember smismember smembers sscan
+  srandmember sunion sinter sdiff sintercard getbit bitcount bitpos bitfield_ro xlen xrange xrevrange xread xpending xinfo seatmap
+  seatsleft llen lindex lrange lpos scan scanv changes dbsize keys
+`.trim().split(/\s+/));
 
 /**
  * Makes each call of `client` take effect at most once, however often `client` sends it, and returns `client`.
@@ -51,6 +61,8 @@ class Guard {
   #begun;
   /** @type {WeakMap<Socket, Transaction>} the one that the server has open */
   #open = new WeakMap();
+  #taken = 0;
+  #lastWrite = 0; // the latest in the caller's order that has been written
   #client;
 
   /** @param {import("ioredis").Redis} client */
@@ -63,12 +75,16 @@ class Guard {
     const name = this.#nameOf(command);
     // These change no key, and ioredis sends them itself when it reconnects.
     if (Command.checkFlag("HANDSHAKE_COMMANDS", name) || name.endsWith("subscribe") || name === "quit") return;
-    if (name === "multi") this.#begun ??= { commands: [], written: 0 };
+    if (name === "multi") this.#begun ??= { commands: [], written: 0, writes: false };
     const transaction = this.#begun, watches = name === "exec" ? this.#watches : [];
     /** @type {Watch} */
     const watch = {};
     const ends = name === "exec" || name === "discard" || name === "reset";
     transaction?.commands.push(command);
+    const turn = ++this.#taken, changes = !READS.has(name) && !/^(multi|exec|discard|reset|watch|unwatch|ping|echo)$/.test(name);
+    if (transaction) transaction.writes ||= changes;
+    const writes = transaction ? name === "exec" && transaction.writes : changes;
+    const reads = transaction ? name === "exec" && !transaction.writes : READS.has(name);
     if (transaction && ends) transaction.end = command;
     if (ends) this.#begun = undefined;
     if (ends || (name === "unwatch" && !transaction)) this.#watches = [];
@@ -83,13 +99,15 @@ class Guard {
       const watched = watches.every((each) => !id && each.socket === socket);
       const inTurn = this.#isInTurn(command, transaction, socket);
       const closes = ends && this.#open.get(socket) === transaction && this.#open.delete(socket);
-      if (command.isSettled || !watched || !inTurn) {
+      const overtaken = reads && turn < this.#lastWrite;
+      if (command.isSettled || !watched || !inTurn || overtaken) {
         const { resolve } = command;
-        const error = id ? `UNKNOWN ${hasId ? command.args[0] : id}` : "EXECABORT Transaction discarded because a part of it was lost or timed out";
+        const error = overtaken ? OVERTAKEN : id ? `UNKNOWN ${hasId ? command.args[0] : id}` : ABORTED;
         command.resolve = id || watched ? () => command.reject(new ReplyError(error)) : () => resolve(null);
         return closes ? DISCARD : PING;
       }
       if (transaction && transaction.written++ === 0) this.#open.set(socket, transaction);
+      if (writes) this.#lastWrite = Math.max(this.#lastWrite, turn);
       watch.socket ??= socket;
       sentOn = socket;
       id ||= newId(); // reads get one too: the server ignores it, and so no list of writes can be out of date

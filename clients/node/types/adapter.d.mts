@@ -18,6 +18,7 @@ export type Watch = {
 export type Transaction = {
     commands: Command[];
     written: number;
+    writes: boolean;
     end?: Command;
 };
 import { Command } from "ioredis";

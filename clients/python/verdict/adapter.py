@@ -14,6 +14,14 @@ from .model import new_id
 Client = TypeVar("Client", bound="redis.Redis | redis.asyncio.Redis")
 
 _LOST_WATCH = "The connection was lost while watching one or more keys"
+_OVERTAKEN = "REFUSED this read was to be sent again after a later write, and might have seen that"
+_READS = frozenset("""
+    get getv mget exists strlen ttl pttl touch type getrange substr expiretime pexpiretime pool hget hmget hexists hstrlen hlen
+    hgetall hkeys hvals hscan hrandfield zcard zscore zmscore zrank zrevrank zscan zrandmember zcount zlexcount zrange zrevrange
+    zrangebyscore zrevrangebyscore zrangebylex zrevrangebylex zunion zinter zdiff zintercard scard sismember smismember smembers sscan
+    srandmember sunion sinter sdiff sintercard getbit bitcount bitpos bitfield_ro xlen xrange xrevrange xread xpending xinfo seatmap
+    seatsleft llen lindex lrange lpos scan scanv changes dbsize keys
+""".split())
 
 
 def once(client: Client) -> Client:
@@ -87,6 +95,10 @@ def _adapted(base: Any) -> Any:
                 raise redis.WatchError(_LOST_WATCH)
             return super().immediate_execute_command(*args, **options)
 
+        def _execute_pipeline(self, connection: Any, commands: list[Any], raise_on_error: bool) -> Any:
+            overtaken = _overtaken_reads(commands)
+            return _refuse(self, overtaken, commands, super()._execute_pipeline(connection, commands, False), raise_on_error)
+
         def execute(self, *args: Any, **options: Any) -> Any:
             with _true_errors(self.command_stack):
                 return super().execute(*args, **options)
@@ -98,6 +110,10 @@ def _adapted(base: Any) -> Any:
                 raise redis.WatchError(_LOST_WATCH)
             return await super().immediate_execute_command(*args, **options)
 
+        async def _execute_pipeline(self, connection: Any, commands: list[Any], raise_on_error: bool) -> Any:
+            overtaken = _overtaken_reads(commands)
+            return _refuse(self, overtaken, commands, await super()._execute_pipeline(connection, commands, False), raise_on_error)
+
         async def execute(self, *args: Any, **options: Any) -> Any:
             with _true_errors(self.command_stack):
                 return await super().execute(*args, **options)
@@ -105,6 +121,23 @@ def _adapted(base: Any) -> Any:
     if issubclass(base, redis.client.Pipeline):
         return Pipeline
     return AsyncPipeline if issubclass(base, redis.asyncio.client.Pipeline) else Once
+
+
+def _overtaken_reads(commands: list[Any]) -> list[int]:
+    """Returns the places of the reads that come before a write, if a pipeline has been sent before. A read is made anew each time."""
+    if not any(getattr(args[0], "id", "") for args, _ in commands):
+        return []
+    reads = [str(args[0]).split()[0].lower() in _READS for args, _ in commands]
+    last_write = max((i for i, read in enumerate(reads) if not read), default=0)
+    return [i for i in range(last_write) if reads[i]]
+
+
+def _refuse(pipeline: Any, places: list[int], commands: list[Any], replies: list[Any], raise_on_error: bool) -> list[Any]:
+    for i in places:
+        replies[i] = redis.ResponseError(_OVERTAKEN)
+    if raise_on_error:
+        pipeline.raise_first_error(commands, replies)
+    return replies
 
 
 @contextmanager

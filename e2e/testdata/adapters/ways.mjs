@@ -79,7 +79,7 @@ await {
   // The write waits in the server when it times out.
   async "behind-a-block"() {
     const r = await open();
-    const blocked = r.xread("BLOCK", 0, "STREAMS", `{${way}}:stream`, "0"), socket = r.stream;
+    const blocked = r.xread("BLOCK", 0, "STREAMS", `{${way}}:stream`, "0").catch(() => {}), socket = r.stream;
     await assert.rejects(hastily(r, () => r.del(seat)));
     assert.ok(socket.destroyed);
     await next(r, "ready");
@@ -154,6 +154,16 @@ await {
     r.stream.write = (data) => refuse(data.replace("\r\ndel\r\n", "\r\nxyz\r\n"));
     await assert.rejects(r.multi().del(seat).incr(count).exec());
     await resume(r);
+  },
+
+  async "overtaken-read"() {
+    const told = await losesReply({}, (r) => r.pipeline().get(count).incr(count).get(count).exec());
+    assert.match(told[0][0].message, /^REFUSED /);
+    assert.deepEqual(told.slice(1), [[null, 1], [null, "1"]]);
+  },
+  async "overtaken-transaction"() {
+    const told = await losesReply({}, (r) => Promise.allSettled([r.multi().get(count).exec(), r.incr(count)]));
+    assert.match(told[0].reason.message, /^REFUSED /);
   },
 
   autopipelining: async () => assert.equal(await losesReply({ enableAutoPipelining: true }, (r) => r.incr(count)), 1),

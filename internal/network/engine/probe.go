@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -19,6 +20,8 @@ import (
 type prober struct {
 	client *Client
 	due    settle.Time        // no probe starts before this
+	retry  settle.Time        // or before this, if the latest could open no connection
+	failed atomic.Bool
 	cancel context.CancelFunc // nil once it has been called
 }
 
@@ -36,7 +39,8 @@ func (p *prober) poll(now settle.Time, d *directory, view settle.View) {
 		}
 		return
 	}
-	if now < p.due || slices.ContainsFunc(d.nodes, func(n *node) bool { return n.opening.Load() > 0 }) {
+	waits := now < p.due && (now < p.retry || !p.failed.Load())
+	if waits || slices.ContainsFunc(d.nodes, func(n *node) bool { return n.opening.Load() > 0 }) {
 		return
 	}
 	for _, i := range rand.Perm(len(d.nodes)) {
@@ -47,7 +51,14 @@ func (p *prober) poll(now settle.Time, d *directory, view settle.View) {
 		if stalled := n.stalledConns(now, timeout); len(stalled) > 0 {
 			ctx, cancel := context.WithTimeout(p.client.ctx, p.client.giveUpAfter())
 			p.due, p.cancel = now+p.client.giveUpAfter(), cancel
-			go n.probe(ctx, stalled, now)
+			p.retry = now + leastGiveUp
+			p.failed.Store(false)
+			go func() {
+				defer cancel()
+				if !n.probe(ctx, stalled, now) {
+					p.failed.Store(true)
+				}
+			}()
 			return
 		}
 	}
@@ -90,7 +101,7 @@ func (c *conn) silentSince(t settle.Time) bool {
 
 // probe greets n on a new connection. If n answers there and on no other, it closes all that were open.
 // Those that owe nothing have died with the rest, and each would take a further probe to find.
-func (n *node) probe(ctx context.Context, stalled []*conn, began settle.Time) {
+func (n *node) probe(ctx context.Context, stalled []*conn, began settle.Time) (opened bool) {
 	client := n.client
 	var old []*conn
 	for i := range n.conns {
@@ -104,7 +115,7 @@ func (n *node) probe(ctx context.Context, stalled []*conn, began settle.Time) {
 	addrs, _ := client.addrsFor(n)
 	s, err := open(ctx, addrs[0], &o)
 	if err != nil {
-		return
+		return false
 	}
 	go s.Close() // closing TLS can block
 
@@ -112,15 +123,16 @@ func (n *node) probe(ctx context.Context, stalled []*conn, began settle.Time) {
 	select {
 	case <-time.After(client.electionTimeout() / 2):
 	case <-ctx.Done():
-		return
+		return true
 	}
 	heard := n.reading.Load() > 0 || settle.Time(n.heard.Load()) > began
 	if heard || !slices.ContainsFunc(stalled, func(c *conn) bool { return c.silentSince(began) }) {
-		return
+		return true
 	}
 	for _, c := range old {
 		if settle.Time(c.moved.Load()) <= began {
 			go c.socket.Close()
 		}
 	}
+	return true
 }
