@@ -64,7 +64,11 @@ func runJobsWithin(t *testing.T, limit time.Duration, jobs ...*job) (output stri
 			t.Skipf("skipped for want of %s: apt-get install util-linux", program)
 		}
 	}
-	m, err := newMachine("", nil)
+	skips, err := readSkips(filepath.Join("../../..", skipsFile))
+	if err != nil {
+		t.Fatal(err)
+	}
+	m, err := newMachine("", nil, skips)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -114,6 +118,18 @@ func TestAJobThatHangsFailsAndIsShownAtOnce(t *testing.T) {
 	output, err := runJobsWithin(t, 10*time.Millisecond, shell("hung", "exec sleep 3600"))
 	if err == nil || strings.Count(output, "FAIL tests hung: it has not ended within") != 2 {
 		t.Errorf("%v:\n%s", err, output)
+	}
+}
+
+func TestOnlyAListedReasonExcusesASkip(t *testing.T) {
+	skip := func(name, lines string) *job { return shell(name, "printf '%s\\n' "+lines) }
+	output, _ := runJobs(t,
+		skip("listed", "'=== RUN   TestA' '    a_test.go:1: too heavy for -short' '--- SKIP: TestA (0s)'"),
+		skip("busy", "'=== RUN   TestB' '    b_test.go:1: the machine is too busy' '--- SKIP: TestB (0s)'"),
+		skip("subtest", "'=== RUN   TestC' '=== RUN   TestC/a' '=== RUN   TestC/b' '=== NAME  TestC/a' '    c_test.go:1: too heavy for -short' "+
+			"'--- PASS: TestC (0s)' '    --- SKIP: TestC/a (0s)' '    --- SKIP: TestC/b (0s)'"))
+	if strings.Contains(output, "FAIL tests listed") || !strings.Contains(output, "busy: [TestB] skipped") || !strings.Contains(output, "subtest: [TestC/b] skipped") {
+		t.Error(output)
 	}
 }
 

@@ -34,7 +34,8 @@ func (j *job) id() string { return j.step + " " + j.name }
 type place struct {
 	prefix    []string // commands that confine it
 	temp, log string
-	limit     time.Duration // after which it counts as hung
+	limit     time.Duration  // after which it counts as hung
+	skips     *regexp.Regexp // see [skipsFile]
 }
 
 type result struct {
@@ -66,6 +67,9 @@ func (j *job) run(ctx context.Context, p place) result {
 	}
 	if r.err == nil && !ran {
 		r.err = fmt.Errorf("%s has not run", j.test)
+	}
+	if unlisted := unlistedSkips(output, p.skips); r.err == nil && len(unlisted) > 0 {
+		r.err = fmt.Errorf("%v skipped for a reason that %s does not list", unlisted, skipsFile)
 	}
 	if r.err != nil || j.shown {
 		r.output = output

@@ -25,6 +25,7 @@ type machine struct {
 	work, logs string // folders
 	started    int    // jobs
 	known      times
+	skips      *regexp.Regexp
 	leastLimit time.Duration
 }
 
@@ -35,7 +36,7 @@ const memoryPerCore = 3 << 30
 // another job that copied them would keep a volume in use through a power cut, and it could not be mounted afresh.
 var inNamespace = []string{"unshare", "--net", "--mount", "sh", "-c", `ip link set lo up && exec "$@"`, "sh"}
 
-func newMachine(logs string, known times) (*machine, error) {
+func newMachine(logs string, known times, skips *regexp.Regexp) (*machine, error) {
 	var allowed unix.CPUSet
 	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
 		return nil, err
@@ -44,7 +45,7 @@ func newMachine(logs string, known times) (*machine, error) {
 	if err := unix.Sysinfo(&info); err != nil {
 		return nil, err
 	}
-	m := &machine{known: known, leastLimit: 6 * time.Minute}
+	m := &machine{known: known, skips: skips, leastLimit: 6 * time.Minute}
 	usable := min(allowed.Count(), max(lane.cores, int(uint64(info.Totalram)*uint64(info.Unit)/memoryPerCore)))
 	for core := 0; len(m.cores) < usable; core++ {
 		if allowed.IsSet(core) {
@@ -132,6 +133,7 @@ func (m *machine) place(j *job, cores []string, background bool) place {
 		temp:   filepath.Join(m.work, strconv.Itoa(m.started)), // short, since the path of a socket must be
 		log:    filepath.Join(m.logs, punctuation.ReplaceAllString(j.id(), "-")+".log"),
 		limit:  m.limit(j),
+		skips:  m.skips,
 	}
 	if background {
 		p.prefix = append(p.prefix, "chrt", "--idle", "0")

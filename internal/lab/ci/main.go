@@ -64,7 +64,11 @@ func run(ctx context.Context, chosen []string) error {
 	if err != nil {
 		return err
 	}
-	m, err := newMachine(*keep, known)
+	skips, err := readSkips(skipsFile)
+	if err != nil {
+		return err
+	}
+	m, err := newMachine(*keep, known, skips)
 	if err != nil {
 		return err
 	}

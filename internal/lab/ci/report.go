@@ -72,12 +72,13 @@ func (r *report) finish() error {
 	for _, f := range failures {
 		fmt.Fprintln(r.out, "FAIL", f.id())
 	}
-	if len(r.leftOut) > 0 {
-		fmt.Fprintln(r.out, "NOT RUN, since this machine has too few cores: .ci/run", strings.Join(r.leftOut, " "))
-	}
 	all := sum(r.results)
 	fmt.Fprintf(r.out, "%d tests passed, %d failed, %d skipped, in %d jobs and %v\n",
 		all.tests["PASS"], all.tests["FAIL"], all.tests["SKIP"], len(r.results), time.Since(r.began).Round(time.Second))
+	if len(r.leftOut) > 0 {
+		fmt.Fprintf(r.out, "THIS WAS NOT A WHOLE RUN, since the machine has under %d cores. Still to run on a larger one: .ci/run %s\n",
+			wideLane.cores, strings.Join(r.leftOut, " "))
+	}
 	if len(failures) > 0 {
 		return fmt.Errorf("%d jobs have failed", len(failures))
 	}
