@@ -303,6 +303,7 @@ func TestCollectionsFollowTheirModelWhileLeadersDie(t *testing.T) {
 	heavy(t)
 	t.Parallel()
 	c, seed := startCluster(t, local.Config{Groups: 1}), rand.Uint64()
+	t.Log("the seed is", seed)
 	var answers atomic.Int64
 	var stop atomic.Bool
 	var working sync.WaitGroup

@@ -46,6 +46,13 @@ func randomHold() *client.Command {
 func TestVerdictsArePromptAtGatewaysOnASlowNetwork(t *testing.T) {
 	mark.Large(t)
 	bug := mark.OpenBugAtTimes(t, "K23", "had their verdicts more than two timeouts after the election")
+	for pending := 0; pending == 0; { // none is if the test itself stood still until the election, and then there was nothing to judge
+		pending = failOverBehindASlowNetwork(t, bug)
+	}
+}
+
+// failOverBehindASlowNetwork returns how many holds were pending at the election.
+func failOverBehindASlowNetwork(t *testing.T, bug mark.Test) int {
 	c := startCluster(t, local.Config{Nodes: 5, Groups: 1})
 	gateways, network := dialGateways(t, c, 20)
 	for _, n := range c.Nodes() {
@@ -80,12 +87,10 @@ func TestVerdictsArePromptAtGatewaysOnASlowNetwork(t *testing.T) {
 		}
 	}
 	t.Logf("%d holds were pending, the last had its verdict after %v, and all had settled after %v", pending, worst, settled)
-	if pending == 0 {
-		t.Skip("the machine is too busy: no hold was pending at the election")
-	}
 	if late > 0 {
 		bug.Errorf("%d holds had their verdicts more than two timeouts after the election", late)
 	}
+	return pending
 }
 
 // The leader's link to the gateways carries less than the sale. Its own queue stays short, and its peers' links are wide.
@@ -111,9 +116,7 @@ func TestAHotGroupLeavesALeaderWhoseLinkToTheGatewaysIsFull(t *testing.T) {
 		open.Wait()
 		return refused.Load()
 	}
-	if refused := sell(2); refused > 0 {
-		t.Skipf("the machine is too busy: %d holds were refused before any fault", refused)
-	}
+	t.Logf("%d holds were refused before any fault", sell(2))
 	leader, _ := roles(t, c, "{s}")
 	network.Impair(leader.Name, chaos.Impairment{BytesPerSecond: 3e6})
 	sell(8)

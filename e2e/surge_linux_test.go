@@ -11,9 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"golang.org/x/sys/unix"
-
-	"github.com/tallyhoe/verdict/audit/load"
 	"github.com/tallyhoe/verdict/client"
 	sales "github.com/tallyhoe/verdict/internal/lab/load"
 	"github.com/tallyhoe/verdict/internal/lab/local"
@@ -21,18 +18,7 @@ import (
 )
 
 // onTwoCores is a PrepareThread that has all nodes share two cores, so that a test can overload them.
-func onTwoCores(*local.Node) error {
-	var all, two unix.CPUSet
-	if err := unix.SchedGetaffinity(0, &all); err != nil {
-		return err
-	}
-	for core := 0; two.Count() < min(2, all.Count()); core++ {
-		if all.IsSet(core) {
-			two.Set(core)
-		}
-	}
-	return unix.SchedSetaffinity(0, &two)
-}
+func onTwoCores(*local.Node) error { return keepTo(firstCores(2)...) }
 
 // Default Go clients offer 300,000 writes a second with five reads each, or as many as they can, and a node is killed.
 func TestVerdictsArePromptInASurge(t *testing.T) {
@@ -129,39 +115,4 @@ func electionsSince(t *testing.T, c *local.Cluster, since time.Time) map[int]tim
 		}
 	}
 	return first
-}
-
-// This is the audit's plan "storm".
-func TestAHotGroupRecoversFromAFailoverWhileItsClientsResend(t *testing.T) {
-	mark.Large(t)
-	c := startCluster(t, local.Config{Nodes: 5, Groups: 1, PrepareThread: onTwoCores})
-	defer killAbove(c, 1<<30)()
-	leader, others := roles(t, c, "{storm}")
-	var addrs []string
-	for _, n := range others {
-		addrs = append(addrs, n.Addr)
-	}
-	storm, err := load.StartStorm(addrs, true)
-	must(t, err)
-	defer storm.Stop()
-	rate := storm.NearLimit()
-	before := storm.PromptShare(2 * time.Second)
-	if before < 90 {
-		t.Skipf("the machine is too busy: only %d%% of %d calls a second were prompt before any fault", before, rate)
-	}
-
-	for _, n := range others { // a slow failover
-		n.Pause()
-	}
-	leader.Kill()
-	time.Sleep(time.Second)
-	for _, n := range others {
-		n.Resume()
-	}
-	time.Sleep(10 * time.Second)
-	after := storm.PromptShare(3 * time.Second)
-	t.Logf("of %d calls a second, %d%% were prompt before and %d%% after", rate, before, after)
-	if after < 50 {
-		t.Errorf("10 s after the failover, %d%% of the calls needed no resend", after)
-	}
 }

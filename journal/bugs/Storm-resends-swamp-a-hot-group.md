@@ -60,7 +60,7 @@ For a group whose calls need over half a timeout, the window is too small for th
 
 **Tests.** TestANewWriteIsAnsweredBeforeTheBacklogOfItsConnection fails without the fix. The others in `park_test.go` guard tags, other groups, commands that must not pass, outages and distant groups.
 TestANewWriteIsAnsweredBeforeTheBacklogAlsoAfterFailFast is expected to fail.
-TestAHotGroupRecoversFromAFailoverWhileItsClientsResend is the plan as a test. It keeps its mark, since it fails if the host slows down after the capacity was measured. It is skipped if the group is slow before the fault.
+TestAHotGroupRecoversFromAFailoverWhileItsClientsResend was the plan as a test. It now has [a fixed capacity](../421-a-storm-at-a-fixed-capacity.md).
 
 **Checked**, before the fix, by a model that did not write that last test: it failed for no other reason in nine runs on a busy machine, also on two cores and with a watchdog that killed nodes early. The storm showed in all five ordinary runs.
 

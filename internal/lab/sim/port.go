@@ -23,6 +23,7 @@ type port struct {
 
 	input    front.Lookahead // what has arrived, and is unread
 	date     time.Duration   // of the input that is being executed
+	unread   time.Duration   // for how long the latest input has waited for a processor, where that is simulated
 	hungUp   time.Duration   // when its client did, by the clock of leases; or 0
 	closed   bool            // the end of the input has arrived
 	closedAt time.Duration   // when it did, after a hang-up
@@ -156,7 +157,7 @@ func (pt *port) read(yield func(struct{}) bool) {
 		piece := make([]byte, size)
 		n, date := pt.input.Read(piece)
 		pt.date, unparsed = date, append(unparsed, piece[:n]...)
-		pt.BeginInput(pt.door.now(), pt.door.leaseNow()-date, 0)
+		pt.BeginInput(pt.door.now(), pt.door.leaseNow()-date, pt.unread)
 		unparsed = pt.executeAll(&parser, unparsed)
 		pt.advance()
 		pt.InputDone(pt.input.Len() > 0, len(unparsed) > 0)

@@ -21,7 +21,7 @@ func TestALeaderIsNotDeposedForAnsweringSeatMaps(t *testing.T) {
 	// As in a fleet, most nodes hold no replica of the group, and forward to its leader.
 	t.Run("7,200 at once, and no fault", func(t *testing.T) {
 		const each = 300
-		c := startCluster(t, local.Config{Nodes: 25, Groups: 1})
+		c := startCluster(t, local.Config{Nodes: 25, Groups: 1, PrepareThread: onWitnessedCores})
 		leader, others := roles(t, c, "{A}")
 		seatMap := fillSection(t, leader)
 		var conns []*conn
@@ -32,24 +32,22 @@ func TestALeaderIsNotDeposedForAnsweringSeatMaps(t *testing.T) {
 		}
 		time.Sleep(2 * time.Second)
 
-		losses := watchLosses(t, c, depositionLine)
-		var readers sync.WaitGroup
-		for _, conn := range conns {
-			readers.Go(func() {
-				for range each {
-					conn.send(seatMap...)
-				}
-				conn.flush()
-				for range each {
-					conn.receive()
-				}
-			})
-		}
-		readers.Wait()
-		time.Sleep(time.Second)
-		if deposed := losses(); deposed > 0 {
-			t.Errorf("%d leaders were deposed; the first one's loop stood still for %.2f s", deposed, metric(t, leader, "paused_seconds_total"))
-		}
+		expectNoLoss(t, c, depositionLine, nil, func() {
+			var readers sync.WaitGroup
+			for _, conn := range conns {
+				readers.Go(func() {
+					for range each {
+						conn.send(seatMap...)
+					}
+					conn.flush()
+					for range each {
+						conn.receive()
+					}
+				})
+			}
+			readers.Wait()
+			time.Sleep(time.Second)
+		})
 	})
 
 	// Reads wait for a new leader's first entries, which slow disks make late.
@@ -57,7 +55,7 @@ func TestALeaderIsNotDeposedForAnsweringSeatMaps(t *testing.T) {
 		if !local.CanSlowDisks() {
 			t.Skip("disks cannot be slowed here")
 		}
-		c := startCluster(t, local.Config{Nodes: 9, Groups: 1, SlowDisks: true})
+		c := startCluster(t, local.Config{Nodes: 9, Groups: 1, SlowDisks: true, PrepareThread: onWitnessedCores})
 		leader, others := roles(t, c, "{A}")
 		batch := strings.Repeat(strings.TrimSpace(fmt.Sprintln(fillSection(t, leader)...))+"\r\n", 5)
 		var senders sync.WaitGroup
@@ -85,13 +83,11 @@ func TestALeaderIsNotDeposedForAnsweringSeatMaps(t *testing.T) {
 		for _, n := range others {
 			defer n.SlowDisk(200 * time.Millisecond)()
 		}
-		leader.Kill()
-		roles(t, c, "{A}")
-		losses := watchLosses(t, c, depositionLine)
-		time.Sleep(5 * time.Second)
-		if deposed := losses(); deposed > 0 {
-			t.Errorf("%d leaders were deposed in the 5 s after the election", deposed)
-		}
+		elect := sync.OnceFunc(func() {
+			leader.Kill()
+			roles(t, c, "{A}")
+		})
+		expectNoLoss(t, c, depositionLine, elect, func() { time.Sleep(5 * time.Second) })
 	})
 }
 

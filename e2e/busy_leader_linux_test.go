@@ -13,7 +13,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/network/resp"
 )
 
-// Nothing fails. A reader keeps the leader's node, which has two cores, busy with large replies.
+// A reader keeps the leader's node, which has two cores, busy with large replies.
 func TestALeaderIsNotDeposedForMakingManyLargeReplies(t *testing.T) {
 	mark.Large(t)
 	for name, flood := range map[string]struct {
@@ -24,23 +24,20 @@ func TestALeaderIsNotDeposedForMakingManyLargeReplies(t *testing.T) {
 		"COMMAND INFO":  {400, wireOf(append([]string{"COMMAND", "INFO"}, slices.Repeat([]string{"client"}, 10_000)...)...)},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := startCluster(t, local.Config{Groups: 1, Env: []string{"GOMAXPROCS=2"}})
+			c := startCluster(t, local.Config{Groups: 1, PrepareThread: onWitnessedCores, Env: []string{"GOMAXPROCS=2"}})
 			dial(t, c.Addrs()[0]).commit(newID(), "SET", "a", strings.Repeat("v", 1_000_000))
-			leader, _ := roles(t, c, "a")
-			time.Sleep(time.Second) // in which the nodes learn how quick their links are
-
-			losses := watchLosses(t, c, depositionLine)
-			for range flood.conns {
-				sock, err := net.Dial("tcp", leader.Addr)
-				must(t, err)
-				defer sock.Close()
-				go sock.Write(slices.Repeat(flood.command, 4))
-				go io.Copy(io.Discard, sock)
-			}
-			time.Sleep(3 * time.Second)
-			if deposed := losses(); deposed > 0 {
-				t.Errorf("%d leaders were deposed", deposed)
-			}
+			settle := func() { time.Sleep(time.Second) } // in which the nodes learn how quick their links are
+			expectNoLoss(t, c, depositionLine, settle, func() {
+				leader, _ := roles(t, c, "a")
+				for range flood.conns {
+					sock, err := net.Dial("tcp", leader.Addr)
+					must(t, err)
+					defer sock.Close()
+					go sock.Write(slices.Repeat(flood.command, 4))
+					go io.Copy(io.Discard, sock)
+				}
+				time.Sleep(3 * time.Second)
+			})
 		})
 	}
 }

@@ -1,0 +1,196 @@
+package e2e
+
+import (
+	"bufio"
+	"fmt"
+	"os"
+	"os/exec"
+	"regexp"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tallyhoe/verdict/internal/lab/local"
+)
+
+// A leader whose core stands still is rightly replaced. So a test that forbids elections needs to know when its cores did.
+// A witness is a process of real-time priority on one core, which times its own sleeps. No load of the nodes
+// delays it, and it sees nothing of them. See journal/422-a-witness-for-each-core.md.
+const (
+	witnessedCores = 4
+	witnessSleep   = 2 * time.Millisecond
+	leastStall     = 15 * time.Millisecond // a node is suspected after 20 ms
+	witnessRole    = "VERDICT_TEST_WITNESS"
+
+	// longestGathering is for how long a test may go on gathering time without stalls.
+	longestGathering = 4 * time.Minute
+)
+
+// A witness prints the start and the end of each stall, until its input ends.
+func init() {
+	if os.Getenv(witnessRole) == "" {
+		return
+	}
+	go func() {
+		os.Stdin.Read(make([]byte, 1))
+		os.Exit(0)
+	}()
+	last := time.Now()
+	fmt.Println("ready")
+	for {
+		time.Sleep(witnessSleep)
+		now := time.Now()
+		if now.Sub(last) >= witnessSleep+leastStall {
+			fmt.Println(last.UnixNano(), now.UnixNano())
+		}
+		last = now
+	}
+}
+
+// firstCores returns up to n of the cores that the test may use.
+func firstCores(n int) (cores []int) {
+	var all unix.CPUSet
+	unix.SchedGetaffinity(0, &all) // if it fails, so does keepTo
+	for core := 0; len(cores) < min(n, all.Count()); core++ {
+		if all.IsSet(core) {
+			cores = append(cores, core)
+		}
+	}
+	return cores
+}
+
+// keepTo confines the calling thread, and the processes that it starts.
+func keepTo(cores ...int) error {
+	var set unix.CPUSet
+	for _, core := range cores {
+		set.Set(core)
+	}
+	return unix.SchedSetaffinity(0, &set)
+}
+
+// onWitnessedCores is the PrepareThread for the nodes of [expectNoLoss].
+func onWitnessedCores(*local.Node) error { return keepTo(firstCores(witnessedCores)...) }
+
+type interval struct{ from, to time.Time }
+
+// witnesses has the times that stalls have spoiled: each stall, and an election timeout after it.
+type witnesses struct {
+	mu      sync.Mutex
+	spoiled []interval
+}
+
+func startWitnesses(t *testing.T) *witnesses {
+	w := new(witnesses)
+	for _, core := range firstCores(witnessedCores) {
+		if err := w.start(t, core); err != nil {
+			t.Logf("core %d has no witness, so none of its stalls is allowed for: %v", core, err)
+		}
+	}
+	return w
+}
+
+func (w *witnesses) start(t *testing.T, core int) error {
+	program, err := os.Executable()
+	must(t, err)
+	cmd := exec.Command(program)
+	cmd.Env = append(os.Environ(), witnessRole+"=1")
+	input, err := cmd.StdinPipe()
+	must(t, err)
+	output, err := cmd.StdoutPipe()
+	must(t, err)
+	started := make(chan error)
+	go func() {
+		runtime.LockOSThread() // the thread ends with this goroutine
+		err := keepTo(core)
+		if err == nil {
+			err = unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_FIFO, Priority: 1}, 0)
+		}
+		if err == nil {
+			err = cmd.Start()
+		}
+		started <- err
+	}()
+	if err := <-started; err != nil {
+		return err
+	}
+	t.Cleanup(func() {
+		input.Close()
+		cmd.Wait()
+	})
+	lines := bufio.NewScanner(output)
+	lines.Scan() // it is ready
+	go func() {
+		for lines.Scan() {
+			var from, to int64
+			fmt.Sscan(lines.Text(), &from, &to)
+			w.mu.Lock()
+			w.spoiled = append(w.spoiled, interval{time.Unix(0, from), time.Unix(0, to).Add(local.DefaultElectionTimeout)})
+			w.mu.Unlock()
+		}
+	}()
+	return nil
+}
+
+func (w *witnesses) isSpoiled(at time.Time) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return slices.ContainsFunc(w.spoiled, func(s interval) bool { return !at.Before(s.from) && !at.After(s.to) })
+}
+
+// undisturbed returns how much of the rounds no stall has spoiled.
+func (w *witnesses) undisturbed(rounds []interval) (sum time.Duration) {
+	const step = 5 * time.Millisecond
+	for _, round := range rounds {
+		for at := round.from; at.Before(round.to); at = at.Add(step) {
+			if !w.isSpoiled(at) {
+				sum += step
+			}
+		}
+	}
+	return sum
+}
+
+// expectNoLoss runs a load, and fails the test for each line of c's logs that tells of a leader lost in undisturbed time.
+// The load is repeated until that time is as long as one round of it. Every round is judged, and no result decides whether another follows.
+// Before each, prepare runs, unless it is nil.
+func expectNoLoss(t *testing.T, c *local.Cluster, loss *regexp.Regexp, prepare, load func()) {
+	w := startWitnesses(t)
+	var rounds []interval
+	for shortest := longestGathering; w.undisturbed(rounds) < shortest; {
+		if len(rounds) > 0 && time.Since(rounds[0].from) > longestGathering {
+			t.Errorf("this machine is unfit for the test: stalls left %v of %d rounds, and one takes %v", w.undisturbed(rounds), len(rounds), shortest)
+			break
+		}
+		if prepare != nil {
+			prepare()
+		}
+		began := time.Now()
+		load()
+		rounds, shortest = append(rounds, interval{began, time.Now()}), min(shortest, time.Since(began).Truncate(time.Millisecond))
+	}
+	ended := time.Now()
+	time.Sleep(time.Second) // a stall is reported once it has ended
+	excused := 0
+	for _, n := range c.Nodes() {
+		for line := range strings.Lines(textOf(t, n.Log)) {
+			if !loss.MatchString(line) {
+				continue
+			}
+			at, err := time.Parse(time.RFC3339, strings.TrimPrefix(strings.Fields(line)[0], "time="))
+			must(t, err)
+			switch {
+			case at.Before(rounds[0].from) || at.After(ended):
+			case w.isSpoiled(at):
+				excused++
+			default:
+				t.Errorf("a leader was lost though no core had stalled; %s: %s", n.Name, line)
+			}
+		}
+	}
+	t.Logf("%d rounds had %v without stalls; %d leaders were lost at stalls", len(rounds), w.undisturbed(rounds), excused)
+}
