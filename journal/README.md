@@ -332,3 +332,6 @@ Models wrote and checked all of it. An entry describes the code of its time, and
 - [417. The last runs on machines](417-the-last-runs-on-machines.md)
 - [416. A check of the last changed tests](416-a-check-of-the-last-changed-tests.md)
 - [418. Fresh seeds, and the last runs of CI](418-fresh-seeds-and-the-last-runs-of-ci.md)
+- [420. A run of CI in half the time](420-a-run-of-ci-in-half-the-time.md)
+- [421. A storm at a fixed capacity](421-a-storm-at-a-fixed-capacity.md)
+- [422. A witness for each core](422-a-witness-for-each-core.md)

@@ -599,3 +599,5 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [cart-2. Carts that waited for a dead group stopped all others](cart-2-carts-of-a-dead-group-stopped-all.md)
 - [cart-5. One `ZADD` stopped a list's carts](cart-5-a-stray-score-stopped-a-list.md)
 - [input-5. A step that failed stopped its list, and results were dropped](input-5-a-failing-step-stopped-a-list.md)
+- [storm-2. On slow machines, a hot group stays in a storm of resends](storm-2-slow-machines-stay-in-a-storm.md) **open**
+- [ci-1. Two tests took a stall of the machine for a busy leader](ci-1-tests-took-a-stall-for-a-busy-leader.md)
