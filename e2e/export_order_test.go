@@ -3,6 +3,7 @@ package e2e
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
 	"os"
 	"os/exec"
 	"strings"
@@ -71,6 +72,7 @@ func testExportAfterAListing(t *testing.T, restart bool) {
 	setAll("held")
 	setAll("sold")
 	readUntil("listed", "")
+	listing := maps.Clone(versions)
 	if restart { // the pipe holds it up again, with most of the changes still to come
 		must(t, export.Process.Signal(os.Interrupt))
 		for lines.More() {
@@ -78,6 +80,7 @@ func testExportAfterAListing(t *testing.T, restart bool) {
 		}
 		must(t, export.Wait())
 		_, lines = start()
+		versions = listing // it repeats the changes that went into a pipe
 	}
 	must(t, gateway.Set(ctx, "end", "", 0).Err)
 	readUntil("set", "end")

@@ -314,9 +314,8 @@ func TestAnExporterThatIsKilledMissesNoSale(t *testing.T) {
 	seen, kinds := map[string]bool{}, map[string]int{}
 	export := func() (kill func()) {
 		cmd := exec.Command(binary(t), "changes", "--addr", strings.Join(cluster.Addrs(), ","), "--match", "order:*", "--cursor-file", file)
-		cmd.Stderr = t.Output()
-		out, err := cmd.StdoutPipe()
-		must(t, err)
+		out := newGrowingFile(t)
+		cmd.Stdout, cmd.Stderr = out.writer, t.Output()
 		must(t, cmd.Start())
 		var reader sync.WaitGroup
 		reader.Go(func() {
@@ -332,7 +331,7 @@ func TestAnExporterThatIsKilledMissesNoSale(t *testing.T) {
 			}
 			io.Copy(io.Discard, out)
 		})
-		return sync.OnceFunc(func() { cmd.Process.Kill(); reader.Wait(); cmd.Wait() })
+		return sync.OnceFunc(func() { cmd.Process.Kill(); cmd.Wait(); out.ended.Store(true); reader.Wait() })
 	}
 	saw := func(key string) bool {
 		mu.Lock()

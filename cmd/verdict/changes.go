@@ -37,9 +37,11 @@ func init() {
 
 Each change is printed at least once, and those of one key in order. The cursor
 file says how far the output has come, so a later run goes on from there.
+That needs a file as the output. What went into a pipe may have died with its
+reader, so the next run repeats all such changes, and then lists the keys again.
 A line has a "kind" and a "group":
 
-  set, del, expired   a change, with "key" and "version"; a set has "value" too
+  set, del, expired   a change, with "key" and "version"; a string's set has "value" too
   trimmed             changes to this group were missed, as they are no longer kept
   listing             all of this group's keys follow, as sets
   listed              they have all been printed; any other key of the group is gone
@@ -70,7 +72,8 @@ A key or value that is not UTF-8 comes as "key_base64" or "value_base64".`,
 	root.AddCommand(cmd)
 }
 
-// An exporter follows every group. A cursor is saved only after the lines before it have been written, and synced if they go to a file.
+// An exporter follows every group. A cursor is saved only after the lines before it have been synced to a file.
+// Nothing tells what the reader of a pipe has stored. There, a group keeps its first cursor, and is marked to be listed again.
 type exporter struct {
 	remote  *remote
 	looking sync.Mutex // held by the one group that looks for the cluster
@@ -91,6 +94,7 @@ type exportState struct {
 	Running bool     `json:"running,omitempty"` // or it has failed, perhaps within a line
 
 	Listed map[int]*listedAhead `json:"listed,omitempty"` // by group, until its cursor has passed them
+	Relist map[int]bool         `json:"relist,omitempty"` // the groups whose listing went to no file
 }
 
 // listedAhead has the versions that a listing has printed, and that may be ahead of its cursor. It is never changed once shared.
@@ -120,6 +124,7 @@ func (l *listedAhead) after(changes []client.Change) *listedAhead {
 type place struct {
 	cursor string
 	listed *listedAhead
+	relist bool // once the changes up to the present have been printed
 }
 
 const saveCursorsEvery = 200 * time.Millisecond
@@ -148,7 +153,7 @@ func (e *exporter) run(ctx context.Context, out io.Writer) error {
 	var groups sync.WaitGroup
 	defer groups.Wait()
 	for g, cursor := range saved.Cursors {
-		from := place{cursor, saved.Listed[g]}
+		from := place{cursor, saved.Listed[g], saved.Relist[g]}
 		groups.Go(func() { stop(e.follow(running, g, from)) })
 	}
 	for running.Err() == nil {
@@ -158,7 +163,7 @@ func (e *exporter) run(ctx context.Context, out io.Writer) error {
 		case <-time.After(saveCursorsEvery):
 		}
 		state := e.copyState()
-		if slices.Equal(state.Cursors, saved.Cursors) {
+		if slices.Equal(state.Cursors, saved.Cursors) && maps.Equal(state.Relist, saved.Relist) {
 			continue
 		}
 		if err := e.save(state, true); err != nil {
@@ -177,11 +182,11 @@ func (e *exporter) run(ctx context.Context, out io.Writer) error {
 func (e *exporter) copyState() exportState {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	return exportState{Match: e.state.Match, Cursors: slices.Clone(e.state.Cursors), Listed: maps.Clone(e.state.Listed)}
+	return exportState{Match: e.state.Match, Cursors: slices.Clone(e.state.Cursors), Listed: maps.Clone(e.state.Listed), Relist: maps.Clone(e.state.Relist)}
 }
 
 func (e *exporter) load() error {
-	e.state.Listed = map[int]*listedAhead{}
+	e.state.Listed, e.state.Relist = map[int]*listedAhead{}, map[int]bool{}
 	e.state.Cursors = make([]string, e.client.Load().Groups())
 	text, err := textfile.Read(e.path)
 	if errors.Is(err, os.ErrNotExist) || err == nil && len(bytes.TrimSpace(text)) == 0 {
@@ -201,6 +206,7 @@ func (e *exporter) load() error {
 	}
 	e.state.Cursors, e.state.Running = old.Cursors, old.Running
 	maps.Copy(e.state.Listed, old.Listed)
+	maps.Copy(e.state.Relist, old.Relist)
 	return nil
 }
 
@@ -251,7 +257,15 @@ func (e *exporter) connect(ctx context.Context) error {
 // follow prints one group's changes, and returns why it has stopped.
 func (e *exporter) follow(ctx context.Context, g int, at place) (err error) {
 	scope := e.client.Load().WholeGroup(g)
+	var present uint64 // the index from which a group is listed again
 	for ctx.Err() == nil {
+		if at.relist {
+			if present, err = e.present(ctx, g, scope); err != nil {
+				return err
+			} else if present == indexOf(at.cursor) {
+				at = place{}
+			}
+		}
 		if at.cursor == "" {
 			at, err = e.list(ctx, g, scope)
 			if errors.Is(err, client.ErrClosed) {
@@ -269,15 +283,40 @@ func (e *exporter) follow(ctx context.Context, g int, at place) (err error) {
 				err = e.endure(ctx, g, failure)
 			default:
 				listed := at.listed
-				at = place{page.Cursor, listed.after(page.Changes)}
+				at = place{page.Cursor, listed.after(page.Changes), at.relist}
 				err = e.print(g, at, slices.DeleteFunc(e.matching(page), listed.outdates)...)
 			}
 			if err != nil {
 				return err
+			} else if at.relist && indexOf(at.cursor) >= present {
+				at = place{}
+				break
 			}
 		}
 	}
 	return ctx.Err()
+}
+
+// present returns the index that a group's log has reached.
+func (e *exporter) present(ctx context.Context, g int, scope client.Scope) (uint64, error) {
+	for ctx.Err() == nil {
+		for page, err := range e.client.Load().List(ctx, scope) {
+			if err == nil {
+				return indexOf(page.Cursor), nil
+			} else if errors.Is(err, client.ErrClosed) { // connect has made another
+				break
+			} else if err := e.endure(ctx, g, err); err != nil {
+				return 0, err
+			}
+		}
+	}
+	return 0, ctx.Err()
+}
+
+// indexOf returns the index in a cursor, or 0 if it has none.
+func indexOf(cursor string) (index uint64) {
+	fmt.Sscanf(cursor, "%d-%d", new(int), &index)
+	return index
 }
 
 // list prints one group's keys, and returns the place that goes with them. Its cursor is the first page's, and later pages are newer.
@@ -383,8 +422,13 @@ func (e *exporter) print(g int, to place, changes ...client.Change) error {
 	if err := e.out.write(lines.Bytes()); err != nil {
 		return err
 	}
-	if to.cursor == "" {
+	piped := e.out.file == nil
+	if to.cursor == "" || piped && e.state.Cursors[g] != "" {
 		return nil
+	}
+	delete(e.state.Relist, g)
+	if piped || to.relist {
+		e.state.Relist[g] = true
 	}
 	e.state.Cursors[g], e.state.Listed[g] = to.cursor, to.listed
 	if to.listed == nil {
