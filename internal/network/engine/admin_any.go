@@ -3,7 +3,6 @@ package engine
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net"
@@ -149,20 +148,19 @@ func ended(ctx context.Context) bool {
 
 // listedAmong returns those of addrs at which the node's map lists a node. If it fails, it closes the socket.
 func (s *socket) listedAmong(ctx context.Context, r *names.Resolver, addrs []string) (listed []string, err error) {
-	reply, err := s.converse(ctx, []string{"TOPOLOGY"})
+	m, err := s.askMap(ctx)
 	if _, refused := err.(ServerError); refused { // it has no map yet
 		return nil, nil
-	}
-	var m struct {
-		Nodes []cluster.Node `json:"nodes"`
-	}
-	if err == nil {
-		err = json.Unmarshal(reply.Text, &m)
 	}
 	if err != nil {
 		s.Close()
 		return nil, fmt.Errorf("asking the node at %s for its map: %w", s.RemoteAddr(), err)
 	}
+	return listedIn(ctx, r, m, addrs), nil
+}
+
+// listedIn returns those of addrs that are of nodes in m.
+func listedIn(ctx context.Context, r *names.Resolver, m *cluster.Map, addrs []string) (listed []string) {
 	ctx, cancel := context.WithTimeout(ctx, statusWait) // for the names
 	defer cancel()
 	for _, addr := range addrs {
@@ -172,7 +170,7 @@ func (s *socket) listedAmong(ctx context.Context, r *names.Resolver, addrs []str
 			listed = append(listed, addr)
 		}
 	}
-	return listed, nil
+	return listed
 }
 
 // sameAddress reports whether a and b have the same port, and hosts that share an IP address.

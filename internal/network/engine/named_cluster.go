@@ -21,12 +21,17 @@ func openForVerbs(ctx context.Context, addr string, o *Options) (*socket, error)
 	return open(ctx, addr, o, []string{"HELLO", "3", "SETNAME", cluster.ToolName})
 }
 
-func (s *socket) checkCluster(ctx context.Context, name string) error {
-	var m cluster.Map
+func (s *socket) askMap(ctx context.Context) (*cluster.Map, error) {
+	m := new(cluster.Map)
 	reply, err := s.converse(ctx, []string{"TOPOLOGY"})
 	if err == nil {
-		err = json.Unmarshal(reply.Text, &m)
+		err = json.Unmarshal(reply.Text, m)
 	}
+	return m, err
+}
+
+func (s *socket) checkCluster(ctx context.Context, name string) error {
+	m, err := s.askMap(ctx)
 	if err == nil && !m.AnswersTo(name) {
 		err = fmt.Errorf("%w: %s, not %s", ErrOtherCluster, m.Cluster, name)
 	}

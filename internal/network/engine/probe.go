@@ -19,8 +19,8 @@ import (
 // A prober is the monitor's record of its latest probe.
 type prober struct {
 	client *Client
-	due    settle.Time        // no probe starts before this
-	retry  settle.Time        // or before this, if the latest could open no connection
+	due    settle.Time // no probe starts before this
+	retry  settle.Time // or before this, if the latest could open no connection
 	failed atomic.Bool
 	cancel context.CancelFunc // nil once it has been called
 }
