@@ -210,6 +210,57 @@ func TestTheShopsWorkerPassesOverCartsOfOtherPrograms(t *testing.T) {
 	awaitEmptyOutboxes(c)
 }
 
+// Its first try to create the group can fail, as when memory is full. Here the key has another type.
+func TestTheShopsWorkerCreatesItsGroupOnceItCan(t *testing.T) {
+	t.Parallel()
+	untimed(t)
+	cluster := startCluster(t, local.Config{Nodes: 1, Groups: 1})
+	c, blocked := dial(t, cluster.Addrs()[0]), cartkeys.Lists[0].Outbox()
+	hasGroup := func(outbox string) func() bool {
+		return func() bool { return strings.Contains(fmt.Sprint(c.do("XINFO", "GROUPS", outbox)), "payments") }
+	}
+	c.expect("OK", "SET", blocked, "x")
+	startShopPart(t, "worker.py", startSidecar(t, cluster).url(), filepath.Join(t.TempDir(), "bank"))
+	for _, list := range cartkeys.Lists[1:] {
+		eventually(t, "the worker has begun", hasGroup(list.Outbox()))
+	}
+	c.expect("1", "DEL", blocked)
+	eventually(t, "it has tried again", hasGroup(blocked))
+}
+
+// The second click finds no seats, while the first has yet to store its order.
+func TestADoubleClickOnTheShopsLastSeatsKeepsTheOrder(t *testing.T) {
+	t.Parallel()
+	untimed(t)
+	argv := inPython(t, tempFile(t, "clicks.py", `
+import sys
+sys.dont_write_bytecode = True
+sys.path.insert(0, sys.argv[2])
+from orders import Buyer, Sorry
+from verdict import Verdict
+v, wanted = Verdict(sys.argv[1], timeout=60), {"stalls": 0, "balcony": 2, "standing": 0}
+v.write("MSET", *[word for row in "KLMNOP" for n in range(1, 41) for word in (f"{{gig:balcony}}:{row}:{n}", "sold")][4:])
+def fails(name):
+    try:
+        Buyer(v, name).choose("f", wanted, 600_000)
+    except Sorry:
+        return True
+class Overtaken(Buyer):
+    def _hold(self, *args):
+        super()._hold(*args)
+        assert fails("ann")
+ann, bob = Overtaken(v, "ann"), Buyer(v, "bob")
+ann.choose("f", wanted, 600_000)
+ann.pay(ann.id + "-f", "good")
+print(ann.orders()[0][1], fails("bob"), v.pool(bob._allowance).held)
+`))
+	shop, err := filepath.Abs("../examples/shop")
+	must(t, err)
+	textOf(t, shop+"/orders.py") // for the test cache
+	proxy := startSidecar(t, startCluster(t, local.Config{Nodes: 1, Groups: 1}))
+	same(t, output(t, "", argv[0], append(argv[1:], proxy.url(), shop)...), "sold True 0\n")
+}
+
 // A shopSale is what buyers were last told of their carts.
 type shopSale struct {
 	t          *testing.T

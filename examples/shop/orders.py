@@ -10,6 +10,10 @@ from typing import Any
 from show import FLOOR, FLOOR_PRICE, LIMIT, SECTIONS
 from verdict import Committed, Outcome, Refused, Unavailable, Verdict
 
+# Two clicks on one form share their hold on the buyer's allowance. So they are counted, and only the last to fail may end it.
+CLICK = "redis.call('INCR', KEYS[1]) return redis.call('PEXPIRE', KEYS[1], ARGV[1])"
+GIVE_UP = "if redis.call('GET', KEYS[1]) and redis.call('DECR', KEYS[1]) == 0 then return redis.call('UNRESERVE', KEYS[2], ARGV[1]) end"
+
 
 class Sorry(Exception):
     """Says why the buyer does not get what she asked for."""
@@ -52,15 +56,18 @@ class Buyer:
         if self.v.read("HEXISTS", self._orders, cart):  # she has sent this form before
             return
         order = Order(cart, [], {self._allowance: tickets}, 0, time.time() + hold_ms / 1000)
+        clicks = f"{self._allowance}:clicks:{form_id}"
+        has_won(self.v.write("EVAL", CLICK, 1, clicks, hold_ms))
         try:
             if not has_won(self.v.reserve(self._allowance, cart, tickets, hold_ms, limit=LIMIT)):
                 raise Sorry(f"Each buyer may have {LIMIT} tickets.")
             self._hold(order, wanted, hold_ms)
         except (Sorry, Unavailable):
-            self._release(cart, order.seats, order.units)
+            self._release(cart, order.seats)  # standing tickets come last, so any such hold may be another click's
+            self.v.write("EVAL", GIVE_UP, 2, clicks, self._allowance, cart)
             raise
         if not has_won(self.v.write("HSETNX", self._orders, cart, json.dumps(asdict(order)))):
-            self._release(cart, order.seats, {})  # a second click has overtaken this one, and shares its units
+            self._release(cart, order.seats)  # a second click has overtaken this one, and shares its units
 
     def _hold(self, order: Order, wanted: dict[str, int], hold_ms: int) -> None:
         for section in SECTIONS:
@@ -76,12 +83,10 @@ class Buyer:
             if not has_won(self.v.reserve(FLOOR, order.cart, n, hold_ms)):
                 raise Sorry("Not enough standing tickets are left.")
 
-    def _release(self, cart: str, seats: list[str], units: dict[str, int]) -> None:
+    def _release(self, cart: str, seats: list[str]) -> None:
         batch = self.v.batch()
         for seat in seats:
             batch.release(seat, cart)
-        for pool in units:
-            batch.unreserve(pool, cart)
         batch.run()  # what fails here expires
 
     def pay(self, cart: str, card: str) -> None:

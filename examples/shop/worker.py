@@ -45,9 +45,10 @@ async def write(v: AsyncVerdict, *command: str | int) -> Any:
 
 
 async def work(v: AsyncVerdict, bank: Bank, outbox: str) -> None:
-    while not isinstance(await v.write("XGROUP", "CREATE", outbox, GROUP, 0, "MKSTREAM"), Committed):
-        pass  # the result is an error if the group is there
+    left = None
     while True:
+        if left is None:  # at the start, and after any failure; the result is an error if the group is there
+            await v.write("XGROUP", "CREATE", outbox, GROUP, 0, "MKSTREAM")
         left = await write(v, "XAUTOCLAIM", outbox, GROUP, CONSUMER, TAKE_OVER_MS, 0)
         new = await write(v, "XREADGROUP", "GROUP", GROUP, CONSUMER, "COUNT", 100, "BLOCK", 1000, "STREAMS", outbox, ">")
         for entry, (_, cart, _, result) in (left[1] if left else []) + (new[0][1] if new else []):
