@@ -112,3 +112,14 @@ func TestTheAdaptersKnowEveryRead(t *testing.T) {
 		}
 	}
 }
+
+func TestAnUnknownScriptInATransactionDoesNotMakeIoredisRunItAlone(t *testing.T) {
+	t.Parallel()
+	untimed(t)
+	c := dial(t, startCluster(t, withoutElections).Addrs()[0])
+	c.expect("OK", "MULTI")
+	if reply := c.do("EVALSHA", strings.Repeat("0", 40), 1, "seat"); !isError(reply, "ERR") || strings.Contains(fmt.Sprint(reply), "NOSCRIPT") {
+		t.Errorf("got %v, want an error without the word that ioredis looks for", reply)
+	}
+	c.expectError("EXECABORT", "EXEC")
+}

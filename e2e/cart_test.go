@@ -164,3 +164,18 @@ func TestAnUpgradeFinishesTheCartsOfOldGateways(t *testing.T) {
 	same(t, cartResult(c, "left1"), "refunded")
 	same(t, isError(asOldGateway("left1", steps), "BADCART"), true)
 }
+
+// The first wait ends only when the confirm behind the others has run.
+func TestACartsWaitBehindARefundHoldsUpNoLaterCommand(t *testing.T) {
+	t.Parallel()
+	untimed(t)
+	cluster := startCluster(t, withoutElections)
+	for i, addr := range []string{cluster.Addrs()[0], startSidecar(t, cluster).addr} {
+		c, a, b := dial(t, addr), fmt.Sprint("a", i), fmt.Sprint("b", i)
+		c.expect("OK", "MSET", "{s}"+a, a, "{s}"+b, b)
+		c.expect("OK", "CART", "CONFIRM", b, "{s}"+b, "seat")
+		c.expect("sold", "CART", "WAIT", b, 60_000)
+		replies := servedTogether(c, [][]any{{"CART", "WAIT", a, 20_000}, {"CART", "REFUND", b}, {"CART", "WAIT", b, 60_000}, {"CART", "CONFIRM", a, "{s}" + a, "seat"}})
+		same(t, replies, "[sold 1 refunded OK]")
+	}
+}

@@ -23,7 +23,6 @@ func startWithSlowScripts(t *testing.T, cfg local.Config) *local.Cluster {
 func TestAProxyDoesNotAnswerFateWithUnknownDuringTheGracePeriod(t *testing.T) {
 	heavy(t)
 	t.Parallel()
-	open := mark.OpenBugAtTimes(t, "fate-1", "four of five nodes are up")
 	c := startCluster(t, local.Config{Nodes: 5, Groups: 1, ElectionTimeout: time.Second, Grace: time.Hour})
 	p := startSidecar(t, c, "--timeout", "1s")
 	conn := dial(t, p.addr)
@@ -36,7 +35,7 @@ func TestAProxyDoesNotAnswerFateWithUnknownDuringTheGracePeriod(t *testing.T) {
 		return strings.Contains(p.page("/metrics"), "verdict_proxy_groups_down 1\n")
 	})
 	if reply := fmt.Sprint(conn.do("FATE", "n", "TERM", 1000, newID())); strings.Contains(reply, "unknown") {
-		open.Errorf("four of five nodes are up, and the proxy says %s", reply)
+		t.Errorf("four of five nodes are up, and the proxy says %s", reply)
 	}
 }
 

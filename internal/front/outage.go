@@ -16,6 +16,7 @@ type Outage struct {
 	leaderless time.Duration // for which probes have found no leader
 	elected    time.Duration // the latest election that was known at the last of them
 	down       bool
+	cutOff     bool // as the last of them found
 }
 
 // An OutagePace has the durations that an Outage depends on.
@@ -36,6 +37,7 @@ func (p OutagePace) Patience() time.Duration { return max(10*p.ElectionTimeout, 
 // A Probe is what became of one.
 type Probe struct {
 	Leaderless bool          // it was not served, and no leader was within reach at its end
+	CutOff     bool          // nor was a majority
 	Took       time.Duration // from its start
 	Elected    time.Duration // when the group's latest leader became known
 }
@@ -47,6 +49,7 @@ func (o *Outage) Note(p Probe, pace OutagePace) {
 		return
 	}
 	o.leaderless += min(p.Took, pace.Wait())
+	o.cutOff = p.CutOff
 	o.down = o.leaderless >= pace.Patience()
 }
 
@@ -55,3 +58,6 @@ func BeginOutage(elected time.Duration) Outage { return Outage{elected: elected}
 
 // Down reports whether the group is known to be down, if its latest leader became known at that time.
 func (o *Outage) Down(elected time.Duration) bool { return o.down && elected == o.elected }
+
+// CutOff reports whether the latest probe found a majority out of reach. Otherwise the group is only waiting to elect a leader.
+func (o *Outage) CutOff() bool { return o.cutOff }

@@ -76,6 +76,13 @@ func (p *Pipeline) Barrier() {
 	}
 }
 
+// AwaitSlot is a [Pipeline.Barrier] for the calls on one slot.
+func (p *Pipeline) AwaitSlot(slot int) {
+	if idle := func() bool { return p.slots.queues.get(slot).head == nil }; !p.tagged && !idle() {
+		p.driver.Await(idle)
+	}
+}
+
 // Reply answers a command in which the cluster has no part.
 func (p *Pipeline) Reply(encode func(dst []byte) []byte) {
 	k := p.NewCall(0, BufferForm)

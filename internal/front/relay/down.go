@@ -32,9 +32,9 @@ func (b *Batch) refuse(r *request.Request) {
 	case r.Kind == request.Read:
 		b.finishRead(r, false)
 		return
-	case r.Kind == request.Fate: // as a node without a majority says
+	case r.Kind == request.Fate && b.up.CutOff(b.group): // as a node without a majority says
 		r.Outcome = outcome.Outcome{Status: outcome.Unknown, Reason: outcome.CutOff}
-	case r.ID.IsZero() || r.FailFast:
+	case r.Kind == request.Write && (r.ID.IsZero() || r.FailFast):
 		r.Outcome = outcome.Refusal(outcome.NoLeader)
 	default:
 		r.Outcome, r.Rejected = outcome.Refusal(outcome.NoLeader), unsent(outcome.NoLeader)

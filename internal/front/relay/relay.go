@@ -41,6 +41,8 @@ type Upstream interface {
 	Unserved(g cluster.GroupID) time.Duration
 	// Down reports whether g is known to be down. See [front.Outage].
 	Down(g cluster.GroupID) bool
+	// CutOff reports whether a majority of g, which is down, is out of reach.
+	CutOff(g cluster.GroupID) bool
 	// LeaseLeft returns for how long the lease of a write to g lasts, unless it is renewed.
 	LeaseLeft(l lease.Lease, g cluster.GroupID) time.Duration
 

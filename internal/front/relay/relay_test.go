@@ -44,6 +44,7 @@ type slowGroup struct {
 }
 
 func (u *slowGroup) Now() time.Duration                   { return u.now }
+func (*slowGroup) CutOff(cluster.GroupID) bool            { return false }
 func (*slowGroup) Down(cluster.GroupID) bool              { return false }
 func (*slowGroup) Unserved(cluster.GroupID) time.Duration { return 0 }
 

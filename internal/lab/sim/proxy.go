@@ -59,6 +59,8 @@ func (p *proxy) Down(g cluster.GroupID) bool {
 	return p.Unserved(g) > 3*timeout && p.gateway.s.groups[g].leader() == nil
 }
 
+func (*proxy) CutOff(cluster.GroupID) bool { return true }
+
 func (p *proxy) LeaseLeft(l lease.Lease, g cluster.GroupID) time.Duration {
 	now := p.door.leaseNow()
 	if !p.door.alive() {

@@ -105,11 +105,12 @@ func (c *Client) Check() (err error) {
 }
 
 // Leaderless reads from a group, and reports whether that was not served within wait, for lack of a leader in reach.
-func (c *Client) Leaderless(g cluster.GroupID, wait time.Duration) bool {
+// If so, cutOff says that a majority seems to be out of reach too.
+func (c *Client) Leaderless(g cluster.GroupID, wait time.Duration) (leaderless, cutOff bool) {
 	result := make(checkCaller, 1)
 	c.readAny(c.groups[g], c.Now()+wait, true, result)
 	r := <-result
-	return r.Status != outcome.Committed && r.Trouble != outcome.Overloaded && !r.Rejected()
+	return r.Status != outcome.Committed && r.Trouble != outcome.Overloaded && !r.Rejected(), r.Trouble == outcome.CutOff
 }
 
 type checkCaller chan Report

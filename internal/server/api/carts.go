@@ -6,6 +6,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/front"
 	"github.com/tallyhoe/verdict/internal/front/wording"
 	"github.com/tallyhoe/verdict/internal/model/cart"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/syntax"
 	"github.com/tallyhoe/verdict/internal/network/auth"
 	"github.com/tallyhoe/verdict/internal/network/resp"
@@ -60,8 +61,7 @@ func cartWait(c *conn, args [][]byte) error {
 		return err
 	}
 	if c.refundedCart { // it must not say "sold" ahead of that
-		c.refundedCart = false
-		c.Barrier()
+		c.AwaitSlot(cluster.Slot([]byte(cart.ListOf(name))))
 	}
 	k := c.NewCall(0, front.BufferForm)
 	k.Block, k.Reserve = time.Duration(min(ms, maxBlock.Milliseconds()))*time.Millisecond, cartWaitCost

@@ -63,6 +63,8 @@ func (up *upstream) Unserved(g cluster.GroupID) time.Duration { return up.leases
 
 func (up *upstream) Down(g cluster.GroupID) bool { return up.outages.down(g) }
 
+func (up *upstream) CutOff(g cluster.GroupID) bool { return up.outages.cutOff(g) }
+
 func (up *upstream) LeaseLeft(l lease.Lease, g cluster.GroupID) time.Duration {
 	return up.leases.left(l, g)
 }

@@ -51,18 +51,25 @@ func (o *outages) down(g cluster.GroupID) bool {
 	return outage != nil && outage.Down(o.engine.Elected(g))
 }
 
+// cutOff is for a group that is down.
+func (o *outages) cutOff(g cluster.GroupID) bool {
+	outage := o.groups[g].Load()
+	return outage != nil && outage.CutOff()
+}
+
 // follow probes g until it has a leader. A probe that waits is served as soon as there is one.
 func (o *outages) follow(ctx context.Context, g cluster.GroupID) {
 	defer o.groups[g].Store(nil)
 	outage, wasDown := front.BeginOutage(o.engine.Elected(g)), false
 	for leaderless := true; leaderless && ctx.Err() == nil; {
 		pace, began := o.pace(), o.engine.Now()
-		leaderless = o.engine.Leaderless(g, pace.Wait())
+		var cutOff bool
+		leaderless, cutOff = o.engine.Leaderless(g, pace.Wait())
 		if leaderless {
 			sleep.For(ctx, began+pace.ElectionTimeout/8-o.engine.Now()) // with no node in reach, it may have failed at once
 		}
 		elected := o.engine.Elected(g)
-		outage.Note(front.Probe{Leaderless: leaderless, Took: o.engine.Now() - began, Elected: elected}, pace)
+		outage.Note(front.Probe{Leaderless: leaderless, CutOff: cutOff, Took: o.engine.Now() - began, Elected: elected}, pace)
 		o.groups[g].Store(new(outage))
 		switch down := outage.Down(elected); {
 		case down && !wasDown:
