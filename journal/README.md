@@ -335,3 +335,6 @@ Models wrote and checked all of it. An entry describes the code of its time, and
 - [420. A run of CI in half the time](420-a-run-of-ci-in-half-the-time.md)
 - [421. A storm at a fixed capacity](421-a-storm-at-a-fixed-capacity.md)
 - [422. A witness for each core](422-a-witness-for-each-core.md)
+- [440. The adapters guard where the library writes](440-adapters-guard-where-the-library-writes.md)
+- [441. The server says who won](441-the-server-says-who-won.md)
+- [442. SINCE in the packages](442-since-in-the-packages.md)

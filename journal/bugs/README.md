@@ -587,7 +587,7 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [shut-1. A shut window hid a hang-up, and leases were renewed](shut-1-a-shut-window-hid-a-hang-up.md)
 - [level-1. A node that had missed `finalize` called a write with `ONCE` not run](level-1-a-copy-at-a-node-that-missed-finalize.md)
 - [removed-1. A removed voter made a majority, so a cut-off node waited](removed-1-a-removed-voter-made-a-majority.md)
-- [fate-1. A proxy answers `FATE` with `unknown` for a group without a leader](fate-1-a-proxy-says-unknown-of-a-group-without-a-leader.md) **open**
+- [fate-1. A proxy answers `FATE` with `unknown` for a group without a leader](fate-1-a-proxy-says-unknown-of-a-group-without-a-leader.md)
 - [distance-1. A leader's freeze passed for distance, and late writes ran](distance-1-a-freeze-passed-for-distance.md)
 - [cart-1. Pipelined `CART WAIT`s killed a node or a proxy](cart-1-pipelined-waits-killed-a-node.md)
 - [wire-9. A reader's transactions were logged, and stopped every hold](wire-9-a-readers-transactions-were-logged.md)
@@ -601,3 +601,21 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [input-5. A step that failed stopped its list, and results were dropped](input-5-a-failing-step-stopped-a-list.md)
 - [storm-2. On slow machines, a hot group stays in a storm of resends](storm-2-slow-machines-stay-in-a-storm.md) **open**
 - [ci-1. Two tests took a stall of the machine for a busy leader](ci-1-tests-took-a-stall-for-a-busy-leader.md)
+- [field-4. ioredis sent a write long after its timeout](field-4-ioredis-sent-a-write-long-after-its-timeout.md)
+- [wire-1. ioredis ran the script of a discarded transaction](wire-1-ioredis-ran-the-script-of-a-discarded-transaction.md)
+- [history-16b. ioredis ran part of a transaction that had no pipeline](history-16b-ioredis-ran-part-of-a-transaction-that-had-no-pipeline.md)
+- [wire-7. redis-py ran a transaction whose watch had died](wire-7-redis-py-ran-a-transaction-whose-watch-had-died.md)
+- [wire-6. go-redis's full-duplex mode passed the adapter by](wire-6-go-rediss-full-duplex-mode-passed-the-adapter-by.md)
+- [suspect-7b. A resent pipeline read its own future](suspect-7b-a-resent-pipeline-read-its-own-future.md)
+- [wire-5. The packages had their own rule for who won](wire-5-the-packages-had-their-own-rule-for-who-won.md)
+- [shop-1. The command line called a won hold lost](shop-1-the-command-line-called-a-won-hold-lost.md)
+- [suspect-8. After fast clocks and a restore, a committed write was called not-applied](suspect-8-after-fast-clocks-and-a-restore-a-committed-write-was-called-not-applied.md)
+- [clients-1. A cart lost some of its items on the way](clients-1-a-cart-lost-some-of-its-items-on-the-way.md)
+- [wire-2. The Go client took NOGROUP for a failed node](wire-2-the-go-client-took-nogroup-for-a-failed-node.md)
+- [shop-3. A blocking command ended as unknown with no fault](shop-3-a-blocking-command-ended-as-unknown-with-no-fault.md)
+- [wire-8. One failed probe was the last for ten election timeouts](wire-8-one-failed-probe-was-the-last-for-ten-election-timeouts.md)
+- [wire-12. The packages could make no call through a proxy with a tag](wire-12-the-packages-could-make-no-call-through-a-proxy-with-a-tag.md)
+- [suspect-16. Waiting for a torn cart raised an error](suspect-16-waiting-for-a-torn-cart-raised-an-error.md)
+- [cart-3. After a refund, commands waited for an earlier CART WAIT](cart-3-after-a-refund-commands-waited-for-an-earlier-cart-wait.md)
+- [conn9-4. A double click on the shop's last seats voided the order](conn9-4-a-double-click-on-the-shops-last-seats-voided-the-order.md)
+- [conn9-6. The shop's worker took any error to mean that its group was there](conn9-6-the-shops-worker-took-any-error-to-mean-that-its-group-was-there.md)
