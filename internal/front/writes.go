@@ -99,10 +99,15 @@ func (p *Pipeline) repeatsAbandoned(w command.Write) bool {
 // leftDuringWait reports whether the client has hung up while the reader waited. It is asked just before a plain write begins.
 func (p *Pipeline) leftDuringWait() bool {
 	if p.MayHaveLeft {
-		p.left = !p.driver.AwaitSign()
+		p.left = !p.driver.AwaitSign() || p.blockedUntil != 0 && !p.isPresent() // the block may have ended before the reader next looked
 		p.MayHaveLeft = false
 	}
 	return p.left || p.blockedUntil != 0 && p.driver.InputIsOver() // it may have its turn only because that has ended a block
+}
+
+func (p *Pipeline) isPresent() bool {
+	_, there := p.driver.Present()
+	return there
 }
 
 // MayBeResent reports whether the connection's last pipeline was so slow that its library may have given up.

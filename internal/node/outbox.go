@@ -129,5 +129,6 @@ func (o *outbox) backlog(dest destination, unposted int) world.Backlog {
 	if waiting == 0 && unsent < worthSending { // so little leaves with this round
 		unsent = 0
 	}
-	return world.Backlog{Taken: taken + uint64(unsent), Waiting: waiting + unsent}
+	lost, silent := o.peers.Faults(dest.node, transport.Lane(dest.lane))
+	return world.Backlog{Taken: taken + uint64(unsent), Waiting: waiting + unsent, Lost: lost, Silent: silent}
 }

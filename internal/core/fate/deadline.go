@@ -53,9 +53,13 @@ func (l *Ledger) tellClock(stream uint64, members cluster.Members) {
 
 // late reports whether c has a deadline, and that has passed. Each
 // deadline was true when it was sent, so it does no harm if renewals come out of order.
+// None revives a write that came late: it may stand in for a lost forward, which its origin took to be waiting here.
 func (c *claim) late(now time.Duration) bool {
 	if c.deadline == 0 {
 		return false
+	}
+	if c.deadline == message.Passed {
+		return true
 	}
 	spans := c.stream.renewed
 	i, _ := slices.BinarySearchFunc(spans, c.Serial, func(s message.Span, serial uint64) int { return cmp.Compare(s.Last, serial) })

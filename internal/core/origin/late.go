@@ -50,6 +50,7 @@ func (t *Tracker) noteContact(m *message.Message) {
 	switch body := m.Body.(type) {
 	case *message.Renewed:
 		if body.Stream == t.writes.stream && body.Term == t.view.Term {
+			t.writes.checkLane()
 			sign = t.writes.leases.hear(body)
 		}
 	case *message.Answers:
@@ -60,6 +61,18 @@ func (t *Tracker) noteContact(m *message.Message) {
 	if sign {
 		t.writes.leases.confirm(!t.idle())
 	}
+}
+
+// checkLane is called when the leader has answered a renewal. That passes by the data lane, and says nothing of what was sent there.
+func (ws *writes) checkLane() {
+	route := ws.view.route()
+	hop, lane := firstHop(route), ws.w.Backlog(route, message.Data)
+	ws.leases.noteSilence(lane.Silent)
+	if hop == ws.hop && lane.Lost != ws.lost && ws.next > ws.first {
+		ws.w.Mark("write.lost-with-its-connection")
+		ws.rewind()
+	}
+	ws.hop, ws.lost = hop, lane.Lost
 }
 
 // refusable reports whether p has a lease, and no attempt of a write in it can exist.

@@ -24,7 +24,10 @@ type leaseClock struct {
 	view *view
 
 	contact  lease.Contact
-	awaiting bool // a sign from the leader; otherwise its silence is no gap
+	awaiting bool          // a sign from the leader; otherwise its silence is no gap
+	stalled  time.Duration // since when the data lane has carried nothing, or 0
+	distance distance
+	unjudged lease.Gap // the longest in the contact, while the distance was not known
 
 	term         uint64
 	offset, read time.Duration
@@ -52,16 +55,47 @@ func (c *leaseClock) confirm(awaitsMore bool) {
 	if c.view.Leader != 0 && c.term == c.view.Term {
 		worked = min(worked, c.w.Now.Process-c.unanswered)
 	}
+	if c.stalled != 0 {
+		worked = min(worked, c.stalled)
+	}
 	if c.awaiting && !c.w.Health.Stuck(cmp.Or(c.view.via, c.view.Leader)) {
+		gap := lease.Gap{From: c.contact.Confirmed, To: c.w.Now.Process}
+		if !c.knowsDistance() && gap.Length() > max(lease.Bound, c.unjudged.Length()) {
+			c.unjudged = gap
+		}
 		c.contact.Confirm(worked, c.w.Now.Process, lease.Bound+c.allowance())
 		c.awaiting = awaitsMore
 	}
+}
+
+// noteSilence takes the least time for which the data lane has carried nothing, if it has stalled.
+func (c *leaseClock) noteSilence(d time.Duration) {
+	if d == 0 {
+		c.stalled = 0
+	} else if c.stalled == 0 {
+		c.stalled = c.w.Now.Process - d
+		c.contact.Confirmed = min(c.contact.Confirmed, c.stalled)
+	}
+}
+
+// judgeGap ends the leases that have waited through a gap which distance turns out not to explain.
+func (c *leaseClock) judgeGap() {
+	if !c.knowsDistance() {
+		return
+	}
+	if longest := lease.Bound + c.allowance(); c.unjudged.Length() > longest {
+		c.w.Mark("lease.gap-was-no-distance")
+		c.contact.Lapsed = max(c.contact.Lapsed, c.unjudged.To-longest)
+	}
+	c.unjudged = lease.Gap{}
 }
 
 // hear takes in a reading of the present leader's clock, unless it may be so old that it would use up a lease.
 func (c *leaseClock) hear(r *message.Renewed) (timely bool) {
 	now := c.w.Now.Process
 	c.lastTrip = now - r.Stamp
+	c.distance.add(c.view.Leader, r.Stamp, now)
+	c.judgeGap()
 	if !c.timely(c.lastTrip) {
 		if r.Clock-now > c.offset+c.readTrip+lease.Beat/2 { // however old it is, it shows that the leader's clock has been moved on
 			c.read = now - readingLife
@@ -115,7 +149,7 @@ func (c *leaseClock) leastOffset() time.Duration {
 
 // wantsReading reports whether to ask for one. The last may have been long on its way.
 func (c *leaseClock) wantsReading() bool {
-	return c.view.Leader != c.w.Self && (!c.hasReading() || c.w.Now.Process-c.read > readingLife/2 || c.lastTrip > lease.Beat+c.allowance())
+	return c.view.Leader != c.w.Self && (!c.hasReading() || c.inDoubt() || c.w.Now.Process-c.read > readingLife/2 || c.lastTrip > lease.Beat+c.allowance())
 }
 
 // wantsSign reports whether the leader must be asked for one, lest a quiet spell be taken for a gap.
@@ -130,18 +164,35 @@ func (c *leaseClock) allowance() time.Duration {
 	return 2 * min(trip, lease.LongestTrip)
 }
 
-// trip returns the least round trip to node. Only neighbours' are timed. Another is no
-// longer than a renewal takes. None is longer than the election timeout allows: the only one timed may have waited through a cut.
-// So may the last renewal, and a long timeout would let that pass for distance. Until the link is well timed, an earlier reading bounds it too.
+// outlasts reports whether more has passed since t than a fault may delay a write.
+func (c *leaseClock) outlasts(t time.Duration) bool {
+	age := c.w.Now.Process - t
+	return age > lease.Bound && age > lease.Bound+c.allowance()
+}
+
+// knowsDistance reports whether the allowance is one that no single cut can have caused.
+func (c *leaseClock) knowsDistance() bool {
+	leader := c.view.Leader
+	return leader == c.w.Self || c.distance.known(leader) || c.view.via == 0 && c.w.Health.Timed(leader)
+}
+
+// inDoubt reports whether a lease may seem to last only because a cut has passed for distance. No deadline is then given out.
+// A first round trip of under a beat holds no cut, so a near leader's first write waits for no second.
+func (c *leaseClock) inDoubt() bool {
+	return c.unjudged != lease.Gap{} || !c.knowsDistance() && c.trip(c.view.Leader) > lease.Beat
+}
+
+// trip returns the least round trip to node. Only neighbours' are timed by pings.
+// Another is no longer than renewals take, or than the election timeout allows.
 func (c *leaseClock) trip(node cluster.NodeID) time.Duration {
 	if node == 0 || node == c.w.Self {
 		return 0
 	}
 	most := c.w.ElectionTimeout / 4
-	if c.term == c.view.Term && c.w.Now.Process-c.read < readingLife && !c.w.Health.Timed(node) {
-		most = min(most, max(c.readTrip, lease.Beat))
+	if least, timed := c.distance.least(c.view.Leader); timed && !c.w.Health.Timed(node) {
+		most = min(most, least)
 	}
-	return min(cmp.Or(c.w.Health.Lag(node), c.lastTrip, most), most)
+	return min(cmp.Or(c.w.Health.Lag(node), most), most)
 }
 
 // deadline returns the end of l, by this node's clock.
@@ -157,5 +208,5 @@ func (c *leaseClock) forLeader(deadline time.Duration) (_ time.Duration, ok bool
 	case c.view.Leader == c.w.Self:
 		return deadline, true
 	}
-	return max(deadline+c.leastOffset(), message.Passed), c.hasReading() && c.w.Health.ComparedSince(c.unchecked)
+	return max(deadline+c.leastOffset(), message.Passed), c.hasReading() && !c.inDoubt() && c.w.Health.ComparedSince(c.unchecked)
 }

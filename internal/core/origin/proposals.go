@@ -23,6 +23,7 @@ type proposal struct {
 	term    uint64           // the fence, once there is an attempt to ask about
 	index   uint64
 	left    time.Duration // when it was last forwarded
+	first   time.Duration // when it was first forwarded in term, by the clock of leases, or 0
 	room    int32         // for its response, or its transcript
 	load    int32         // counted in inFlight
 	cost    int32         // counted in the credit

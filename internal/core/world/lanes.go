@@ -14,6 +14,9 @@ import (
 type Backlog struct {
 	Taken   uint64 // bytes that the lane has ever taken
 	Waiting int    // the last so many of them have not left yet; 0 if the other node does not read
+
+	Lost   uint64        // changes when a connection ends or is replaced, with whatever it held
+	Silent time.Duration // for so long at least, the other node has not read; 0 unless that has stalled the lane
 }
 
 // Lanes gives the backlog of a lane, with the messages of the present turn.

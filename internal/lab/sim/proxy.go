@@ -129,4 +129,4 @@ func (p proxyNews) Elected(g cluster.GroupID) time.Duration { return p.Now() - p
 // unseen is the client of a lease that a proxy has passed on, and that is never renewed.
 type unseen struct{}
 
-func (unseen) Seen(_, _ time.Duration) time.Duration { return lease.Past }
+func (unseen) Seen(sent, _ time.Duration) time.Duration { return sent }

@@ -34,7 +34,7 @@ type Lease struct {
 // A Client is the sender of writes.
 type Client interface {
 	// Seen returns the latest time, up to now, at which it was still taking replies.
-	// It returns Past if the client has gone, or has been out of sight for over [Bound] at a time since sent.
+	// It returns Past if the client has hung up, or has been out of sight for over [Bound] at a time since sent.
 	// It may be called from any goroutine, and does not block.
 	Seen(sent, now time.Duration) time.Duration
 }
@@ -58,7 +58,11 @@ func (l Lease) Deadline(now time.Duration, c Contact) time.Duration {
 	case now-l.Sent < Beat/2: // not worth asking the client
 		return l.Sent + Bound
 	}
-	return max(l.Sent, min(c.Confirmed, l.Client.Seen(l.Sent, now))) + Bound
+	seen := l.Client.Seen(l.Sent, now)
+	if seen == Past {
+		return Past
+	}
+	return max(l.Sent, min(c.Confirmed, seen)) + Bound
 }
 
 // A Contact records when a part of the way from clients to a leader was known to work.

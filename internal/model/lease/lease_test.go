@@ -20,12 +20,13 @@ func TestDeadline(t *testing.T) {
 		contact Contact
 		want    time.Duration
 	}{
-		"a long queue":       {Lease{1000 * ms, always}, Contact{now, 0}, now + Bound},
-		"a hang-up":          {Lease{1000 * ms, seenUntil(Past)}, Contact{now, 0}, 1000*ms + Bound},
-		"a half-close":       {Lease{1000 * ms, seenUntil(4900 * ms)}, Contact{now, 0}, 4900*ms + Bound},
-		"a gap that goes on": {Lease{1000 * ms, always}, Contact{4800 * ms, 0}, 4800*ms + Bound},
-		"sent in that gap":   {Lease{4900 * ms, always}, Contact{2000 * ms, 0}, 4900*ms + Bound},
-		"a gap that is over": {Lease{1000 * ms, always}, Contact{now, 1001 * ms}, Past},
+		"a long queue":                     {Lease{1000 * ms, always}, Contact{now, 0}, now + Bound},
+		"a hang-up":                        {Lease{1000 * ms, seenUntil(Past)}, Contact{now, 0}, Past},
+		"a hang-up within the first lease": {Lease{4900 * ms, seenUntil(Past)}, Contact{now, 0}, Past},
+		"a half-close":                     {Lease{1000 * ms, seenUntil(4900 * ms)}, Contact{now, 0}, 4900*ms + Bound},
+		"a gap that goes on":               {Lease{1000 * ms, always}, Contact{4800 * ms, 0}, 4800*ms + Bound},
+		"sent in that gap":                 {Lease{4900 * ms, always}, Contact{2000 * ms, 0}, 4900*ms + Bound},
+		"a gap that is over":               {Lease{1000 * ms, always}, Contact{now, 1001 * ms}, Past},
 	} {
 		if got := c.lease.Deadline(now, c.contact); got != c.want {
 			t.Errorf("%s: the deadline is %v, want %v", name, got, c.want)

@@ -24,6 +24,9 @@ type Pulse struct {
 // A Gap is a time in which something did not work.
 type Gap struct{ From, To time.Duration }
 
+// Length returns how long g was.
+func (g Gap) Length() time.Duration { return g.To - g.From }
+
 // Beat must be called every [Beat], with the time for which no peer has been heard.
 func (p *Pulse) Beat(now, silence time.Duration) {
 	if !p.beating {

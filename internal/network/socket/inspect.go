@@ -9,12 +9,24 @@ import (
 
 // An Inspector asks the kernel about a connection's input, from any goroutine. Only
 // Linux answers, and macOS for Unread. Elsewhere, and for a connection that is no socket, all results are zero.
-type Inspector struct{ raw syscall.RawConn }
+type Inspector struct {
+	raw   syscall.RawConn
+	model Model
+}
+
+// A Model is a connection that answers in the kernel's place, as a test's does.
+type Model interface {
+	Input() Input
+	Unread() int
+	Peer() PeerState
+}
 
 // Inspect returns an Inspector for c.
 func Inspect(c net.Conn) (i Inspector) {
 	if sock, ok := c.(syscall.Conn); ok {
 		i.raw, _ = sock.SyscallConn()
+	} else {
+		i.model, _ = c.(Model)
 	}
 	return i
 }
@@ -98,10 +110,20 @@ func (in Input) Silence() time.Duration { return max(min(in.SinceAck, in.SinceDa
 func (in Input) WindowIsShut() bool { return in.Window < in.Segment }
 
 // Input is zero for anything but TCP.
-func (i Inspector) Input() Input { return inputQuery.ask(i) }
+func (i Inspector) Input() Input {
+	if i.model != nil {
+		return i.model.Input()
+	}
+	return inputQuery.ask(i)
+}
 
 // Unread returns how many bytes have arrived and wait to be read.
-func (i Inspector) Unread() int { return unreadQuery.ask(i) }
+func (i Inspector) Unread() int {
+	if i.model != nil {
+		return i.model.Unread()
+	}
+	return unreadQuery.ask(i)
+}
 
 // Acknowledge sends the acknowledgement that TCP may be delaying.
 func (i Inspector) Acknowledge() { i.control(acknowledge) }
@@ -132,6 +154,9 @@ const (
 
 // Peer returns the state of the other side, though some input may be unread.
 func (i Inspector) Peer() (state PeerState) {
+	if i.model != nil {
+		return i.model.Peer()
+	}
 	if i.control(func(fd uintptr) { state = peerState(fd) }) {
 		return Gone
 	}

@@ -45,6 +45,9 @@ func (c *Conn) SetReader(t *reactor.Task) {
 // Unattended reports whether input, or its end, may have come that the reader has yet to look at. Any goroutine may call it.
 func (c *Conn) Unattended() bool { return c.polled != nil && c.polled.in.ready.Load() }
 
+// MayHaveEnded reports false if the end of the input had not come when the loops last looked. It costs no system call.
+func (c *Conn) MayHaveEnded() bool { return c.polled == nil || c.polled.unsure.Load() }
+
 // A polled is a socket whose readiness comes from a [reactor.Pool]. A read that leaves room in
 // its buffer has emptied the socket, so the next needs no system call to find that there is no input.
 type polled struct {

@@ -183,6 +183,16 @@ func (l *link) backlog() (taken uint64, waiting int) {
 	return l.taken, waiting
 }
 
+// faults is [Transport.Faults].
+func (l *link) faults() (lost uint64, silent time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.stalled() {
+		silent = (silenceLimit - 1) * tick
+	}
+	return l.lost, silent
+}
+
 // undelivered is [Transport.Undelivered].
 func (l *link) undelivered() (taken uint64, waiting int) {
 	l.mu.Lock()

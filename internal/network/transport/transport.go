@@ -248,6 +248,15 @@ func (t *Transport) Backlog(to cluster.NodeID, lane Lane) (taken uint64, waiting
 	return 0, 0
 }
 
+// Faults returns how many bytes a lane to a node had taken when it last gave up a
+// connection. If the lane has stalled, it also returns for how long, at least, the node has not read.
+func (t *Transport) Faults(to cluster.NodeID, lane Lane) (lost uint64, silent time.Duration) {
+	if p := (*t.peers.Load())[to]; p != nil {
+		return p.links[lane].faults()
+	}
+	return 0, 0
+}
+
 // Undelivered is Backlog for the data lane, but bytes stop waiting only when they have arrived.
 // If they are dropped instead, taken starts again from zero.
 func (t *Transport) Undelivered(to cluster.NodeID) (taken uint64, waiting int) {

@@ -45,7 +45,7 @@ func (p *proxyClock) leaseUntil(end time.Duration) lease.Lease {
 
 type unseen struct{}
 
-func (unseen) Seen(_, _ time.Duration) time.Duration { return lease.Past }
+func (unseen) Seen(sent, _ time.Duration) time.Duration { return sent }
 
 // parseBelow parses a number from 0 up to, and without, limit.
 func parseBelow(word []byte, limit int64) (int64, error) {

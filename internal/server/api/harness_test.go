@@ -45,14 +45,18 @@ func start(t testing.TB, adjust ...func(*Server)) *rig {
 }
 
 func startDetached(t testing.TB, adjust ...func(*Server)) *rig {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	return startOn(t, l, adjust...)
+}
+
+func startOn(t testing.TB, l net.Listener, adjust ...func(*Server)) *rig {
 	r := &rig{Server: New(Config{Version: "test", ElectionTimeout: 200 * time.Millisecond}), adversary: newAdversary(t)}
 	r.Gate.SetUp(ampleTrust)
 	for _, f := range adjust {
 		f(r.Server)
 	}
 	r.Options = r.cfg.options(r.uptime)
-	l, err := net.Listen("tcp", "127.0.0.1:0")
-	must(t, err)
 	r.addr = l.Addr().String()
 	served := make(chan error, 1)
 	go func() { served <- r.Serve(l) }()

@@ -9,26 +9,20 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/model/request"
 	"github.com/tallyhoe/verdict/internal/network/arrival"
-	"github.com/tallyhoe/verdict/internal/network/socket"
 )
 
 // hangUpUnseen has a client send writes to a stalled group until its own machine takes no more, and close.
 func hangUpUnseen(t *testing.T) *rig {
-	return hangUpBehind(t, 20_000, func(c *conn) bool { return c.MayHaveLeft })
-}
-
-// hangUpBehind sends so many writes of a kilobyte to a group that has stalled, and closes the connection once waited holds.
-func hangUpBehind(t *testing.T, writes int, waited func(*conn) bool) *rig {
 	t.Parallel()
 	r := start(t, func(s *Server) { s.Budget.PerConn = 64 << 10 })
 	r.stall("a", true)
 	c := r.dial()
-	c.flood(times(writes, "SET a "+strings.Repeat("v", 1000))...)
+	c.flood(times(20_000, "SET a "+strings.Repeat("v", 1000))...)
 	eventually(t, "the reader has waited long", func() (long bool) {
 		r.eachConn(func(c *conn) {
 			c.mu.Lock()
 			defer c.mu.Unlock()
-			long = waited(c)
+			long = c.MayHaveLeft
 		})
 		return long
 	})
@@ -54,18 +48,6 @@ func TestNoUnreadWriteIsBegunAfterAHangUpThatAStallHasHidden(t *testing.T) {
 	}
 }
 
-// waitingLease returns that of a write which the backend holds.
-func (r *rig) waitingLease() (l lease.Lease) {
-	r.with(func() {
-		for _, lane := range r.lanes {
-			for _, w := range lane {
-				l = w.Lease
-			}
-		}
-	})
-	return l
-}
-
 func TestAHiddenHangUpEndsTheLeasesOfWritesThatHaveBegun(t *testing.T) {
 	l := hangUpUnseen(t).waitingLease()
 	eventually(t, "the lease has ended", func() bool { return l.Client.Seen(l.Sent, arrival.Now()) == lease.Past })
@@ -79,20 +61,6 @@ func readerSleeps(c *conn) bool {
 	default:
 	}
 	return len(c.wakeReader) == 0
-}
-
-// The node must have stopped reading ahead, and its window must be full.
-// Until then the hang-up is on its way behind input that flows, and is not hidden.
-func TestAHiddenHangUpEndsALeaseWithinItsBound(t *testing.T) {
-	r := hangUpBehind(t, 2*mostAhead/1000, func(c *conn) bool {
-		stopped := c.Account.Lookahead > mostAhead-4*stepAhead && readerSleeps(c) && !c.mustLook(true)
-		return stopped && socket.Inspect(c.rawSock).Input().Window == 0 && c.Unseen() > 2*lease.Beat
-	})
-	l, closed := r.waitingLease(), arrival.Now()
-	time.Sleep(lease.Bound)
-	if l.Client.Seen(l.Sent, arrival.Now()) > closed {
-		t.Error("the lease of a client that has hung up is still renewed")
-	}
 }
 
 // A hang-up behind input that still flows comes to light with the end of that input.

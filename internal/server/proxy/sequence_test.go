@@ -197,6 +197,11 @@ func startBackend(t *testing.T, n *moodyNode) *backend {
 	if err != nil {
 		t.Fatal(err)
 	}
+	return newBackend(upstream{Client: dialNode(t, n, l, nil)}, time.Minute, new(counts))
+}
+
+// dialNode has n serve at l, and returns a client of it.
+func dialNode(t *testing.T, n *moodyNode, l net.Listener, dial func(context.Context, string) (net.Conn, error)) *engine.Client {
 	n.addr, n.state = l.Addr().String(), kv.New(0, kv.Heap, 1)
 	n.gathered = map[outcome.ID][]*request.Request{}
 	server := api.New(api.Config{})
@@ -208,12 +213,12 @@ func startBackend(t *testing.T, n *moodyNode) *backend {
 		n.mu.Unlock()
 		server.Shutdown(context.Background())
 	})
-	e, err := engine.Dial(t.Context(), []string{n.addr}, engine.Options{Timeout: time.Minute, Patient: true, Encoded: true})
+	e, err := engine.Dial(t.Context(), []string{n.addr}, engine.Options{Timeout: time.Minute, Patient: true, Encoded: true, Dial: dial})
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(e.Close)
-	return newBackend(upstream{Client: e}, time.Minute, new(counts))
+	return e
 }
 
 // The node answers no question about a part until it has them all, as if there were time for only one round.
