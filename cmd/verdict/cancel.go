@@ -1,9 +1,12 @@
 package main
 
 import (
+	"strings"
+
 	"github.com/spf13/cobra"
 
 	"github.com/tallyhoe/verdict/client"
+	"github.com/tallyhoe/verdict/internal/model/syntax"
 )
 
 func init() {
@@ -18,13 +21,20 @@ not-applied, after which the ID can never be used. KEY is any key of the write.
 	}
 	r := newRemote(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		id, err := client.ParseID(args[1])
+		key, id, err := parseKeyAndID(args)
 		if err != nil {
 			return err
 		}
-		return r.decide(cmd, args[0], func(c *client.Client) client.Outcome {
-			return c.Cancel(cmd.Context(), args[0], id)
+		return r.decide(cmd, key, func(c *client.Client) client.Outcome {
+			return c.Cancel(cmd.Context(), key, id)
 		})
 	}
 	root.AddCommand(cmd)
+}
+
+// parseKeyAndID returns the key as it is stored, if the ID is from a proxy with --tag.
+func parseKeyAndID(args []string) (key string, id client.ID, err error) {
+	word, prefix := syntax.CutPrefixOfID([]byte(args[1]))
+	id, err = client.ParseID(string(word))
+	return string(prefix) + strings.TrimPrefix(args[0], string(prefix)), id, err
 }

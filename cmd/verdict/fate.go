@@ -24,15 +24,15 @@ is committed, not-applied if the ID was cancelled, or else open.
 	r := newRemote(cmd)
 	term := cmd.Flags().Uint64("term", 0, "the latest term to which an attempt was fenced")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		id, err := client.ParseID(args[1])
+		key, id, err := parseKeyAndID(args)
 		if err != nil {
 			return err
 		}
 		if cmd.Flags().Changed("term") && *term == 0 {
 			return errors.New("--term is 0, but terms count from 1; leave it out if the write was not fenced")
 		}
-		return r.decide(cmd, args[0], func(c *client.Client) client.Outcome {
-			return c.Fate(cmd.Context(), args[0], id, *term)
+		return r.decide(cmd, key, func(c *client.Client) client.Outcome {
+			return c.Fate(cmd.Context(), key, id, *term)
 		})
 	}
 	root.AddCommand(cmd)

@@ -113,8 +113,8 @@ func (k *Call) isLike(other *Call) bool {
 // Of a burst of calls, only the first wakes the driver.
 func (k *Call) Finished(r *request.Request) {
 	p := k.pipeline
-	if k.once && r == k.Request() && k.Slot != NoSlot && !r.Skipped && !decided(r) {
-		p.openIDs.add(r.Group, k.Slot, k.openID()) // here, before the Cluster goes on to the next write
+	if k.once && r == k.Request() && k.Slot != NoSlot && !r.Skipped {
+		p.openIDs.addIfOpen(r, k.Slot, k.turn) // here, before the Cluster goes on to the next write
 	}
 	k.handBack()
 }

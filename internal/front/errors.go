@@ -44,6 +44,16 @@ func OfCopy(err syntax.Failure) syntax.Failure {
 	return err
 }
 
+// OfOneCopy is [OfCopy] for a refusal that another copy might not get. Only a code that asks for a login is kept.
+func OfOneCopy(err syntax.Failure) syntax.Failure {
+	switch code, why, _ := strings.Cut(string(err), " "); code {
+	case "NOAUTH", "NOPERM", "COPYREFUSED":
+		return err
+	default:
+		return copyRefused + syntax.Failure(why)
+	}
+}
+
 // worded returns the reply for a call that was not run.
 func (k *Call) worded(err syntax.Failure) syntax.Failure {
 	if k.once {

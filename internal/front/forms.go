@@ -57,7 +57,7 @@ func VerdictForm(dst []byte, k *Call) []byte { return appendVerdict(dst, k, k.Re
 
 func appendVerdict(dst []byte, k *Call, r *request.Request) []byte {
 	if r.Rejected != nil {
-		return wording.AppendFailure(dst, proxyFailure(r))
+		return wording.AppendFailure(dst, k.proxyFailure(r))
 	}
 	start := func(fields int) []byte {
 		return resp.AppendBulk(resp.AppendArray(dst, 1+fields), r.Outcome.Status.String())
@@ -103,7 +103,7 @@ func PlainForm(dst []byte, k *Call) []byte {
 		return wording.AppendFailure(dst, ErrOutcomesFull)
 	}
 	if r := k.Request(); r.Outcome.Status != outcome.Committed && k.pipeline.env.Proxy {
-		return wording.AppendFailure(dst, proxyFailure(r))
+		return wording.AppendFailure(dst, k.proxyFailure(r))
 	}
 	switch r := k.Request(); r.Outcome.Status {
 	case outcome.Committed:
@@ -124,7 +124,7 @@ func PlainForm(dst []byte, k *Call) []byte {
 }
 
 // proxyFailure is the reply to a plain write that is not known to have committed.
-func proxyFailure(r *request.Request) syntax.Failure {
+func (k *Call) proxyFailure(r *request.Request) syntax.Failure {
 	switch {
 	case r.Rejected != nil:
 		return syntax.Failure(r.Rejected.Error())
@@ -133,7 +133,12 @@ func proxyFailure(r *request.Request) syntax.Failure {
 	case r.Outcome.Status == outcome.Ahead:
 		return "NOTAPPLIED id-ahead"
 	}
-	return syntax.Failure("UNKNOWN " + r.ID.String())
+	return k.inDoubt(r)
+}
+
+// inDoubt names a write that may have run, by a word that leads CANCEL to its group at any server. See [syntax.CutPrefixOfID].
+func (k *Call) inDoubt(r *request.Request) syntax.Failure {
+	return syntax.Failure("UNKNOWN " + r.ID.String() + k.pipeline.env.Prefix)
 }
 
 func onceForm(dst []byte, k *Call) []byte {
@@ -152,7 +157,7 @@ func onceForm(dst []byte, k *Call) []byte {
 	case o.Status == outcome.NotApplied:
 		return wording.AppendFailure(dst, syntax.Failure(copyRefused+o.Reason.String()))
 	case o.Status == outcome.Unknown:
-		return wording.AppendFailure(dst, syntax.Failure("UNKNOWN "+r.ID.String()))
+		return wording.AppendFailure(dst, k.inDoubt(r))
 	}
 	return appendVerdict(dst, k, r) // which is an error about the ID
 }

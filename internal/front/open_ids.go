@@ -20,6 +20,7 @@ import (
 // Invariant: on an ordinary connection, a write takes effect only if the log has decided each earlier ONCE of its slot.
 //   - The cancellations of a slot's open IDs go just ahead of its next write.
 //   - When an ID is left open, the writes to its group that are under way lose their leases.
+//   - An ID that is ahead of its group cannot be cancelled, so the connection ends at its next write to that group.
 //   - A write without a lease shares no round with one that has, and is refused while its slot has open IDs.
 
 const (
@@ -84,15 +85,22 @@ func decided(r *request.Request) bool {
 	}
 }
 
+// addIfOpen is for a request that has finished.
+func (o *openIDs) addIfOpen(r *request.Request, slot int, turn int64) {
+	if !decided(r) {
+		o.add(r.Group, slot, openID{r.ID, turn}, r.Outcome.Status == outcome.Ahead)
+	}
+}
+
 // add notes an ID that is left open, and revokes the leases of its group.
-func (o *openIDs) add(g cluster.GroupID, slot int, id openID) {
+func (o *openIDs) add(g cluster.GroupID, slot int, id openID, ahead bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if int(g) < len(o.guards) && o.guards[g] != nil {
 		o.guards[g].revoked.Store(true)
 		o.guards[g] = nil
 	}
-	if o.count.Load() >= mostOpenIDs {
+	if ahead || o.count.Load() >= mostOpenIDs {
 		o.forgotten.add(g)
 		return
 	}
@@ -114,12 +122,10 @@ func (o *openIDs) put(slot int, s slotIDs) {
 	}
 }
 
-// Finished implements [request.Owner]. An ID that is still ahead of its group is dropped: those after it in its pipeline are too.
+// Finished implements [request.Owner].
 func (c *cancellation) Finished(r *request.Request) {
 	o := c.from
-	if !decided(r) && r.Outcome.Status != outcome.Ahead {
-		o.add(r.Group, int(r.Slot), openID{r.ID, c.turn})
-	}
+	o.addIfOpen(r, int(r.Slot), c.turn)
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	s := o.bySlot[int(r.Slot)]
@@ -144,10 +150,10 @@ func (p *Pipeline) leaveOpen(slot int, id openID) {
 	case slot == NoSlot:
 		p.blind = true
 	case p.env.latest.Load() != nil:
-		o.add(p.GroupOf(slot), slot, id)
+		o.add(p.GroupOf(slot), slot, id, false)
 	default: // there are no groups yet, and so no write is under way
 		p.blind = p.blind || o.count.Load() >= mostOpenIDs
-		o.add(0, slot, id)
+		o.add(0, slot, id, false)
 	}
 }
 

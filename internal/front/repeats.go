@@ -100,11 +100,17 @@ func (r *Repeats) record(hash uint64, fits func(bytes int) bool) {
 	r.count = r.next
 }
 
-// Waits says that the connection is still owed replies. Once that has lasted, other connections can find its pipeline.
-func (r *Repeats) Waits(now time.Duration) {
-	if r.listing == nil && r.count > 0 && !r.idle && now-r.began >= leastPatience {
+// Waits says that the connection is still owed replies. Once that has
+// lasted, other connections can find its pipeline. It returns the time until then, or 0 if there is nothing to wait for.
+func (r *Repeats) Waits(now time.Duration) (left time.Duration) {
+	if r.listing != nil || r.count == 0 || r.idle {
+		return 0
+	}
+	left = max(r.began+leastPatience-now, 0)
+	if left == 0 {
 		r.list()
 	}
+	return left
 }
 
 func (r *Repeats) list() {

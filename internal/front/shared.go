@@ -45,6 +45,7 @@ type Options struct {
 	Clock           func() time.Duration                      // is positive, and never goes back
 	After           func(time.Duration, func()) (stop func()) // calls a function later, with no mutex held
 	Proxy           bool
+	Prefix          string        // of all a proxy's keys, if it has one
 	Timeout         time.Duration // that a proxy's Cluster allows each request
 	ElectionTimeout time.Duration // while the map has none
 	Busy            func() bool   // whether a shard of the node has much to do; may be nil

@@ -16,6 +16,7 @@ import (
 type Attempt struct {
 	ID       outcome.ID
 	Once     bool // the ID is from ONCE, so the write is plain
+	OwnForm  bool // it keeps its call's form all the same
 	FailFast bool
 	Term     uint64
 	Since    uint64
@@ -45,7 +46,10 @@ func (p *Pipeline) StartWrite(k *Call, a Attempt) {
 	}
 	switch {
 	case a.Once:
-		r.Lease, k.form, k.once = p.newLease(), onceForm, true
+		r.Lease, k.once = p.newLease(), true
+		if !a.OwnForm {
+			k.form = onceForm
+		}
 	case !a.ID.IsZero():
 		p.namesWrites, k.unleased = true, p.openIDs.used && r.Write.Kind() != command.Void
 	case r.Write.Kind() == command.Watch: // which changes no key
@@ -59,18 +63,22 @@ func (p *Pipeline) StartWrite(k *Call, a Attempt) {
 	p.Start(k)
 }
 
-// RefuseEveryCopy answers a write with ONCE that this server cannot run, though another may have: it lacks the script, say. The library
+// RefuseEveryCopy answers a write with ONCE or REQ that this server cannot run, though another may have: it lacks the script, say. The library
 // would take the error for final, and go on under a new ID. So the ID is cancelled, and a copy that has committed gives its reply.
-func (p *Pipeline) RefuseEveryCopy(slot int, id outcome.ID, why syntax.Failure) {
+func (p *Pipeline) RefuseEveryCopy(slot int, a Attempt, why syntax.Failure) {
+	usual := VerdictForm
+	if a.Once {
+		usual = onceForm
+	}
 	k := p.NewCall(0, func(dst []byte, k *Call) []byte {
 		if r := k.Request(); r.Rejected == nil && r.Outcome.Reason == outcome.Cancelled {
 			return wording.AppendFailure(dst, why)
 		}
-		return onceForm(dst, k)
+		return usual(dst, k)
 	})
-	k.Slot, k.Buf, k.once = slot, append(k.Buf, command.NewVoid(outcome.Cancelled)...), true
+	k.Slot, k.Buf, k.once = slot, append(k.Buf, command.NewVoid(outcome.Cancelled)...), a.Once
 	k.Request().ResponseRoom = QuestionRoom
-	p.StartWrite(k, Attempt{ID: id})
+	p.StartWrite(k, Attempt{ID: a.ID, Since: a.Since})
 }
 
 func (p *Pipeline) newLease() lease.Lease {
@@ -109,6 +117,10 @@ func (p *Pipeline) isPresent() bool {
 	_, there := p.driver.Present()
 	return there
 }
+
+// NoteWait is for a connection that is owed replies, and has nothing else to do. Unless it returns 0, it must be called again after so long.
+// A pipeline that has stopped moving is the likeliest to be resent, and its copy may be read before its client's hang-up.
+func (p *Pipeline) NoteWait(now time.Duration) (again time.Duration) { return p.repeats.Waits(now) }
 
 // MayBeResent reports whether the connection's last pipeline was so slow that its library may have given up.
 func (p *Pipeline) MayBeResent() bool { return p.repeats.Slow() }

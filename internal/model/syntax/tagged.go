@@ -28,6 +28,17 @@ func ParsePrefix(tag string) (Prefix, error) {
 // PrefixOf returns the one that key begins with.
 func PrefixOf(key []byte) Prefix { return key[:bytes.IndexByte(key, '}')+1] }
 
+// CutPrefixOfID splits the word by which a proxy with a prefix names a write in doubt: its ID, and then that prefix.
+// The write's keys are stored behind it, so only its group can tell what became of the ID. Any other word has no prefix.
+func CutPrefixOfID(word []byte) (id []byte, p Prefix) {
+	if at := bytes.IndexByte(word, '{'); at > 0 && word[len(word)-1] == '}' {
+		if p, err := ParsePrefix(string(word[at+1 : len(word)-1])); err == nil {
+			return word[:at], p
+		}
+	}
+	return word, nil
+}
+
 // Hiding has, for each command whose reply or script sees the names of keys, one that hides their Prefix. No words give these.
 // They take the same arguments, but a script has the Prefix itself as a first key, since it may have no other.
 var Hiding = func() map[string]*Command {

@@ -10,6 +10,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/core/kv"
 	"github.com/tallyhoe/verdict/internal/core/machine"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/model/request"
 )
@@ -228,6 +229,8 @@ func (a *adversary) execute(r *request.Request) {
 		a.t.Errorf("invalid request %+v", r)
 	case a.override != nil:
 		a.override(r)
+	case r.Kind == request.Read && r.Query.Kind() == command.List:
+		r.Items = s.List(r.Items, r.Query, 0, 0)
 	case r.Kind == request.Read:
 		r.Items = new(eval.Evaluator).Read(s, r.Items, r.Query, 0)
 		a.itemBytes += len(r.Items)

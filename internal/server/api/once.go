@@ -10,13 +10,17 @@ import (
 // may resend it. A prefix is all that an adapter can add outside a library's loop of retries. See journal/215-once.md.
 //
 // Invariant: no reply says that the write was not run, unless its ID is void, or the reply would be the same for every copy.
+// [conn.ofThisCopy] keeps that for every refusal which is given without the log.
 
 // A onceID is the ID that ONCE has given to a command.
 type onceID struct {
 	outcome.ID
-	writes bool // the command is a write or an EXEC
+	writes bool // the command is a write, a flush or an EXEC
 	exec   bool
-	slot   int // of that, once it is known
+
+	// These are set before it is refused.
+	slot    int  // if that is known
+	invalid bool // its own words are at fault, so no copy can run anywhere
 }
 
 // cutOnce returns the command without its prefix. One that is malformed stays, and [once] says why.
@@ -29,7 +33,7 @@ func (ss *session) cutOnce(args [][]byte) [][]byte {
 			ss.once.ID, args = id, args[2:]
 		}
 	}
-	ss.once.writes, ss.once.slot = false, front.NoSlot
+	ss.once.writes, ss.once.slot, ss.once.invalid = false, front.NoSlot, false
 	if !ss.once.IsZero() && len(args) > 0 {
 		s := named(args[0])
 		if s != nil && s.subs != nil {
@@ -52,37 +56,55 @@ func once(_ *conn, args [][]byte) error {
 // withoutSource returns the EVAL that has the keys of an EVALSHA.
 func withoutSource(args [][]byte) [][]byte { return append([][]byte{args[0], nil}, args[2:]...) }
 
-// slotOfUnknownScript returns the slot of an EVALSHA.
-func slotOfUnknownScript(s *spec, args [][]byte) (slot int, err error) {
-	w, err := s.txn(nil, withoutSource(args))
-	if err != nil {
-		return 0, err
-	}
-	return syntax.SlotOfWrite(w)
-}
-
-// slotIfValid returns the slot of a write that was refused before it was parsed, or [front.NoSlot].
-func slotIfValid(s *spec, args [][]byte) int {
-	if s == nil || s.txn == nil {
-		return front.NoSlot
+// slotByWords returns the slot of a write by its words alone, whatever this connection or server lacks. It has its prefix.
+func slotByWords(s *spec, args [][]byte) (slot int, valid bool) {
+	if s.script == byDigest {
+		args = withoutSource(args)
 	}
 	w, err := s.txn(nil, args)
-	if err != nil {
-		return front.NoSlot
+	if err == nil {
+		slot, err = syntax.SlotOfWrite(w)
 	}
-	slot, err := syntax.SlotOfWrite(w)
 	if err != nil {
-		return front.NoSlot
+		return front.NoSlot, false
 	}
-	return slot
+	return slot, true
+}
+
+// judgeWords is for a write with ONCE that is about to be refused outside a transaction, given the words that were sent.
+func (c *conn) judgeWords(args [][]byte) {
+	s, err := c.lookup(args)
+	if err == nil {
+		s, args, err = c.withPrefix(s, args)
+	}
+	valid := err == nil
+	switch {
+	case valid && s.txn != nil:
+		c.once.slot, valid = slotByWords(s, args)
+	case valid && s.flushes:
+		c.once.slot, valid = c.slotOfTag(), isFlush(args)
+	}
+	c.once.invalid = !valid
+}
+
+// ofThisCopy returns the reply for a refusal of the command that is being executed. Unless its words alone
+// are at fault, another connection or server may run a write with ONCE. The reply says so, and the ID is left open.
+func (c *conn) ofThisCopy(why failure) failure {
+	switch {
+	case !c.once.writes:
+		return why
+	case c.inMulti() && !c.once.exec, c.once.invalid: // an EXEC answers for the commands that it has queued
+		return front.OfCopy(why)
+	}
+	c.LeaveOpen(c.once.slot, c.once.ID)
+	return front.OfOneCopy(why)
 }
 
 // refuseEveryCopy is for the write that is being executed, which has ONCE.
 func (c *conn) refuseEveryCopy(slot int, why failure) error {
-	c.once.slot = slot
 	err := c.needNode()
 	if err == nil {
-		c.Pipeline.RefuseEveryCopy(slot, c.once.ID, why)
+		c.Pipeline.RefuseEveryCopy(slot, front.Attempt{ID: c.once.ID, Once: true}, why)
 	}
 	return err
 }

@@ -68,7 +68,7 @@ func TestAReaderCancelsNoIDWithAnAbortedTransaction(t *testing.T) {
 	r, _, _ := startWithUsers(t)
 	reader, admin, id := r.dial(), r.dial(), testID(1)
 	reader.send("AUTH bob bob", "MULTI", "GET n", "INCR n", "ONCE "+id+" EXEC")
-	reader.want("OK", "OK", "QUEUED", "-NOPERM …", "-EXECABORT …")
+	reader.want("OK", "OK", "QUEUED", "-NOPERM …", "-COPYREFUSED …")
 	admin.send("AUTH ann ann", "ONCE "+id+" INCR n")
 	admin.want("OK", "1")
 }

@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"crypto/rand"
 	"errors"
 	"slices"
 
@@ -19,7 +20,7 @@ import (
 
 const (
 	errManyKeys  failure = "ERR reply too large: the limit for KEYS is 4 MiB; use SCAN"
-	errUnflushed failure = "UNFINISHED the flush may have deleted only some keys; send it again"
+	errUnflushed failure = "UNFINISHED the flush may have deleted only some keys; send it again, under a new ID if it has one"
 )
 
 // errAnswered says that the pipeline has answered for a call, as it does while the server stops.
@@ -30,7 +31,7 @@ func (c *conn) stepOfTag(s scanStep) (_ scanStep, slot int, p command.Page) {
 	prefix := c.server.cfg.Prefix
 	s.pattern, s.hidden = slices.Concat(prefix, s.pattern), len(prefix)
 	tag, _ := cluster.Tag(prefix)
-	return s, cluster.SlotOfTag(tag), command.Page{Tag: tag, KeysOnly: true, Count: s.count}
+	return s, c.slotOfTag(), command.Page{Tag: tag, KeysOnly: true, Count: s.count}
 }
 
 // SCAN cursor [MATCH pattern] [COUNT n] [TYPE type]
@@ -123,9 +124,62 @@ func sizeOfTag(c *conn, args [][]byte) error {
 
 // FLUSHDB [SYNC | ASYNC], and FLUSHALL
 func flushTag(c *conn, args [][]byte) error {
-	if len(args) > 2 || len(args) == 2 && !syntax.Is(args[1], "sync") && !syntax.Is(args[1], "async") {
+	switch {
+	case !isFlush(args):
 		return syntax.ErrSyntax
+	case c.once.writes:
+		return c.replyUnless(c.flushOnce(), wording.AppendOK)
 	}
+	return c.replyUnless(c.flushPages(), wording.AppendOK)
+}
+
+func isFlush(args [][]byte) bool {
+	return len(args) == 1 || len(args) == 2 && (syntax.Is(args[1], "sync") || syntax.Is(args[1], "async"))
+}
+
+func (c *conn) slotOfTag() int { return cluster.Slot(c.server.cfg.Prefix) }
+
+// flushOnce is for a flush with ONCE. A second run would delete the later writes of its pipeline, whose copies only repeat their replies.
+// So only the copy that commits a claim under the ID deletes anything. It then commits a mark under a second ID, for the others to ask about.
+func (c *conn) flushOnce() error {
+	if err := c.needNode(); err != nil {
+		return err
+	}
+	c.Barrier()
+	id, finished := c.once.ID, c.once.ID
+	for i := 9; i < len(finished); i++ { // its random bytes
+		finished[i] ^= 0xa5
+	}
+	c.once.writes = false // no page has the ID, and the claim leaves it open if need be
+	claim, err := c.writeQuietly(c.newMark(), front.Attempt{ID: id, Once: true, OwnForm: true})
+	switch {
+	case err != nil:
+		return err
+	case claim.Status == outcome.Reused:
+		o, err := c.writeQuietly(command.NewVoid(outcome.Cancelled), front.Attempt{ID: finished})
+		if err == nil && o.Status != outcome.Committed {
+			return errUnflushed
+		}
+		return err
+	case claim.Status != outcome.Committed:
+		return errUnflushed
+	}
+	if err := c.flushPages(); err == errAnswered {
+		return err
+	} else if err != nil {
+		return errUnflushed
+	}
+	_, err = c.writeQuietly(c.newMark(), front.Attempt{ID: finished})
+	return err
+}
+
+// newMark returns a write that changes nothing, and is like no other.
+func (c *conn) newMark() command.Write {
+	w, _ := deletion([][]byte{slices.Concat(c.server.cfg.Prefix, []byte(rand.Text()))})
+	return w
+}
+
+func (c *conn) flushPages() error {
 	begun := false
 	err := c.eachPage([]byte("*"), func(keys [][]byte) error {
 		if _, there := c.Present(); begun && !there { // it may have written these keys since, on another connection
@@ -137,22 +191,34 @@ func flushTag(c *conn, args [][]byte) error {
 	if begun && err != nil && err != errAnswered {
 		return errUnflushed
 	}
-	return c.replyUnless(err, wording.AppendOK)
+	return err
+}
+
+func deletion(keys [][]byte) (command.Write, error) {
+	return named([]byte("del")).txn(nil, append([][]byte{[]byte("del")}, keys...))
 }
 
 func (c *conn) deleteQuietly(keys [][]byte) error {
-	w, err := named([]byte("del")).txn(nil, append([][]byte{[]byte("del")}, keys...))
+	w, err := deletion(keys)
 	if err != nil {
 		return err
 	}
-	return c.callQuietly(func(f front.Form) {
+	o, err := c.writeQuietly(w, front.Attempt{})
+	if err == nil && (o.Status != outcome.Committed || o.Result.Failed()) {
+		return errUnflushed
+	}
+	return err
+}
+
+// writeQuietly returns the outcome of a write in the tag's slot.
+func (c *conn) writeQuietly(w command.Write, a front.Attempt) (o outcome.Outcome, err error) {
+	err = c.callQuietly(func(f front.Form) {
 		k := c.NewCall(len(w), f)
-		k.Slot, k.Buf = cluster.Slot(keys[0]), append(k.Buf, w...)
-		c.startWrite(k, front.Attempt{})
+		k.Slot, k.Buf = c.slotOfTag(), append(k.Buf, w...)
+		c.startWrite(k, a)
 	}, func(k *front.Call) error {
-		if o := k.Request().Outcome; o.Status != outcome.Committed || o.Result.Failed() {
-			return errUnflushed
-		}
+		o = k.Request().Outcome
 		return nil
 	})
+	return o, err
 }

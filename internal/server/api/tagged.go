@@ -18,8 +18,8 @@ var tagTable = []*spec{
 	{name: "scan", arity: -2, role: auth.Reader, run: scanTag, coversTag: true},
 	{name: "keys", arity: 2, role: auth.Reader, run: keysOfTag, coversTag: true},
 	{name: "dbsize", arity: -1, role: auth.Reader, run: sizeOfTag, coversTag: true},
-	{name: "flushdb", arity: -1, role: auth.Writer, run: flushTag, coversTag: true},
-	{name: "flushall", arity: -1, role: auth.Writer, run: flushTag, coversTag: true},
+	{name: "flushdb", arity: -1, role: auth.Writer, run: flushTag, coversTag: true, flushes: true},
+	{name: "flushall", arity: -1, role: auth.Writer, run: flushTag, coversTag: true, flushes: true},
 }
 
 // The commands that are allowed, besides those and the rows of package syntax.
