@@ -56,7 +56,7 @@ func (c *Conn) AwaitRest() {
 	}
 }
 
-// GotRest says that the command is whole.
+// GotRest says that the command is whole, or that the reader waits for something else.
 func (c *Conn) GotRest() { c.midway.Store(0) }
 
 // awaitedRest returns for how long a command has been arriving. A client's machine
@@ -66,4 +66,13 @@ func (c *Conn) awaitedRest(now time.Duration) time.Duration {
 		return now - since
 	}
 	return 0
+}
+
+// trickles reports whether it is the link that holds up a command: its bytes keep coming, and the reader keeps up with them.
+func (c *Conn) trickles(now time.Duration) bool {
+	if c.awaitedRest(now) <= lease.Beat || c.kernel.Unread() >= windowFull {
+		return false
+	}
+	in := c.kernel.Input()
+	return in.SinceData <= lease.Beat+in.LeastTrip
 }

@@ -200,6 +200,26 @@ func TestACommandThatIsStillArrivingRenewsNoEarlierLease(t *testing.T) {
 	})
 }
 
+func TestACommandThatItsClientOrItsReaderHoldsUpEndsNoEarlierLease(t *testing.T) {
+	t.Parallel()
+	for _, readerWaits := range []bool{false, true} {
+		withScriptedSocket(t, func(s *Server) { s.Budget.PerConn = 64 << 10 }, func(r scriptedRig) {
+			r.stall("a", true)
+			c := r.connect()
+			c.Write(encode("DEL a", largeSet)[:1000])
+			r.waitSubmitted(1)
+			l := r.waitingLease()
+			if readerWaits {
+				trickleInput(c, encode(append([]string{"DEL a"}, times(40, largeSet)...)...)[1000:], func() { lasts(l) })
+			}
+			renewFor(l, 2*lease.Bound)
+			if !lasts(l) {
+				r.t.Errorf("the reader waits: %v, and the lease has ended", readerWaits)
+			}
+		})
+	}
+}
+
 // The block ends by its own time, before the reader next looks for a hang-up. The client still takes replies, as ioredis does after disconnect.
 func TestAWriteBehindABlockIsLateIfItsClientHasJustLeft(t *testing.T) {
 	t.Parallel()
