@@ -338,3 +338,6 @@ Models wrote and checked all of it. An entry describes the code of its time, and
 - [440. The adapters guard where the library writes](440-adapters-guard-where-the-library-writes.md)
 - [441. The server says who won](441-the-server-says-who-won.md)
 - [442. SINCE in the packages](442-since-in-the-packages.md)
+- [430. Late writes, by the evidence that is there](430-late-writes-by-evidence.md)
+- [431. Tests of hang-ups, on a scripted socket](431-tests-of-hang-ups-on-a-scripted-socket.md)
+- [432. One rule for a refused copy](432-one-rule-for-a-refused-copy.md)

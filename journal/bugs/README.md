@@ -619,3 +619,16 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [cart-3. After a refund, commands waited for an earlier CART WAIT](cart-3-after-a-refund-commands-waited-for-an-earlier-cart-wait.md)
 - [conn9-4. A double click on the shop's last seats voided the order](conn9-4-a-double-click-on-the-shops-last-seats-voided-the-order.md)
 - [conn9-6. The shop's worker took any error to mean that its group was there](conn9-6-the-shops-worker-took-any-error-to-mean-that-its-group-was-there.md)
+- [suspect-2. After a short pause, the `DEL` of a client that had closed freed a sold seat](suspect-2-a-close-that-had-arrived-was-ignored.md)
+- [suspect-3. Input that flowed after a close kept leases alive](suspect-3-input-that-flowed-after-a-close.md)
+- [wire-11. A write behind a blocked read ran after its client had left](wire-11-a-write-behind-a-block-outlived-its-client.md)
+- [suspect-1. A lost forward ran half an election timeout late](suspect-1-a-lost-forward-ran-late.md)
+- [suspect-20. A node that shared no group with the leader took a cut for distance](suspect-20-a-cut-passed-for-distance.md)
+- [wire-3. A resent `FLUSHDB` deleted writes that were then acknowledged](wire-3-a-resent-flush-deleted-later-writes.md)
+- [suspect-17. A watch of another slot hid the earlier copy of a transaction](suspect-17-a-watch-of-another-slot-hid-an-earlier-copy.md)
+- [suspect-19. A node that had missed `finalize` said that a committed write had not run](suspect-19-an-attempt-at-a-node-that-missed-finalize.md)
+- [suspect-21. A write that only its node or connection had refused ran after later ones](suspect-21-a-refusal-left-no-open-id.md)
+- [suspect-7. A write passed an earlier one whose ID was ahead](suspect-7-a-write-passed-an-id-that-was-ahead.md)
+- [suspect-4. `CANCEL` at a node said `not-applied` of a write that had committed behind `--tag`](suspect-4-a-cancel-missed-the-tags-group.md)
+- [resend-5. A pipeline that had stopped moving was not found by its copy](resend-5-a-pipeline-that-had-stopped-was-not-listed.md)
+- [J215. While the cluster is slow, a proxy's write with `ONCE` can be later than a lease](J215-a-a-slow-cluster-lengthens-a-proxys-lease.md) **open**

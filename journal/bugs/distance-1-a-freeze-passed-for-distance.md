@@ -12,7 +12,7 @@ At the default timeout this adds at most 100 ms to a lease. The rule is older th
 
 **The cost.** Under a long timeout, if such a link suddenly takes over 400 ms, plain writes are refused for up to 10 s.
 
-**What remains.** The fix is partial, as [a second model](../416-a-check-of-the-last-changed-tests.md) found by reading. The allowance can still reach half an election timeout:
+**What remained,** until [entry 430](../430-late-writes-by-evidence.md) replaced this rule. The fix was partial, as [a second model](../416-a-check-of-the-last-changed-tests.md) found by reading. The allowance can still reach half an election timeout:
 
 - if the node has no reading from this term and the last 10 s;
 - if the thawed leader answers a run of renewals before anything else. The first that is young enough then becomes the reading, before the gap is judged. Judging the gap first should end that.

@@ -14,7 +14,7 @@ type leasingGroup struct{ slowGroup }
 func (*leasingGroup) LeaseLeft(lease.Lease, cluster.GroupID) time.Duration { return lease.Bound }
 
 func TestASlowClusterLengthensNoLeaseOfAWriteWithOnce(t *testing.T) {
-	marked := mark.OpenBug(t, "J215-a", "its node is told of a lease")
+	marked := mark.OpenBug(t, "J215", "its node is told of a lease")
 	up := &Relay{Upstream: &leasingGroup{slowGroup{now: time.Minute}}, Timeout: 2500 * time.Millisecond}
 	up.rounds.note(time.Minute-time.Second, time.Minute)
 	if left := (&Batch{up: up, named: true}).Left(); left > lease.Bound {
