@@ -140,10 +140,20 @@ func (cs *Channels) leave(s *subscription) {
 	}
 }
 
-// hasBegunIn reports whether s gets the messages of that group.
-func (s *subscription) hasBegunIn(g cluster.GroupID) bool {
+// gets reports whether s gets the messages of that group.
+func (s *subscription) gets(g cluster.GroupID) bool {
 	i := int(g) - int(s.parts[0].listener.group)
-	return 0 <= i && i < len(s.parts) && s.parts[i].begun
+	return 0 <= i && i < len(s.parts) && s.parts[i].begun && !s.owner.cut
+}
+
+// begun returns how many of a's subscriptions have begun in all their groups.
+func (a *audience) begun() (n int) {
+	for e := a.Front(); e != nil; e = e.Next() {
+		if !slices.ContainsFunc(e.Value.(*subscription).parts, func(p part) bool { return !p.begun }) {
+			n++
+		}
+	}
+	return n
 }
 
 // audiences calls visit with each that a message on the channel is for.
@@ -168,7 +178,7 @@ func (cs *Channels) deliver(g cluster.GroupID, c feed.Change) {
 	cs.audiences(c.Key(), c.Kind() == feed.ShardPublished, func(a *audience) {
 		for e := a.Front(); e != nil; e = e.Next() {
 			s := e.Value.(*subscription)
-			if !s.hasBegunIn(g) || s.owner.cut {
+			if !s.gets(g) {
 				continue
 			}
 			if m == nil {
@@ -239,27 +249,36 @@ func (cs *Channels) cutOff(s *subscriber) {
 
 // Receivers returns how many of the server's subscriptions a message on the channel is for.
 func (cs *Channels) Receivers(channel []byte, sharded bool) (n int) {
+	g := cluster.GroupOf(cluster.Slot(channel), cs.env.Groups)
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
-	cs.audiences(channel, sharded, func(a *audience) { n += a.Len() })
+	cs.audiences(channel, sharded, func(a *audience) {
+		for e := a.Front(); e != nil; e = e.Next() {
+			if e.Value.(*subscription).gets(g) {
+				n++
+			}
+		}
+	})
 	return n
 }
 
-// Count returns how many subscriptions have that name.
+// Count returns how many subscriptions with that name have begun.
 func (cs *Channels) Count(in Interest, name []byte) int {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
 	if a := cs.named[in][string(name)]; a != nil {
-		return a.Len()
+		return a.begun()
 	}
 	return 0
 }
 
-// Names returns those that subscriptions have, in order.
+// Names returns those of the subscriptions that have begun, in order.
 func (cs *Channels) Names(in Interest) (names []string) {
 	cs.mu.Lock()
-	for name := range cs.named[in] {
-		names = append(names, name)
+	for name, a := range cs.named[in] {
+		if a.begun() > 0 {
+			names = append(names, name)
+		}
 	}
 	cs.mu.Unlock()
 	slices.Sort(names)

@@ -21,11 +21,14 @@ type station struct {
 	Shared
 	feed *feed.Feed
 	due  []func()
+
+	now   time.Duration
+	lacks bool // older changes
 }
 
 func newStation() *station {
 	s := &station{feed: feed.New(&feed.Budget{Size: 1 << 30, Feeds: 1, Used: new(atomic.Int64)}, kv.Heap, feed.After(0))}
-	s.SetUp(Options{After: func(_ time.Duration, f func()) func() { s.due = append(s.due, f); return nil }}, leastBudget)
+	s.SetUp(Options{Clock: func() time.Duration { return 1 + s.now }, After: func(_ time.Duration, f func()) func() { s.due = append(s.due, f); return nil }}, leastBudget)
 	s.cluster, s.Groups = s, 1
 	return s
 }
@@ -34,7 +37,11 @@ func (s *station) Map() *cluster.Map { return nil }
 
 func (s *station) Submit(requests []*request.Request) {
 	r := requests[0]
-	r.Items = r.Items.With(command.Item{Version: 1, Value: s.feed.Read(nil, r.Query.Page(), command.PageBytes)})
+	page := s.feed.Read(nil, r.Query.Page(), command.PageBytes)
+	if s.lacks && page.Status() == feed.Trimmed {
+		page = feed.EmptyPage(nil, feed.Fetching, page.Next())
+	}
+	r.Items = r.Items.With(command.Item{Version: 1, Value: page})
 	r.Owner.Finished(r)
 }
 
@@ -130,5 +137,37 @@ func TestAGapInTheFeedCutsItsSubscribersOff(t *testing.T) {
 	s.drain(late)
 	if !early.hungUp || len(early.heard) > 0 || late.hungUp || fmt.Sprint(late.heard) != "[next]" {
 		t.Errorf("the first has %q, and the second %q", early.heard, late.heard)
+	}
+}
+
+func TestMessagesThatCannotBeFetchedHoldUpNoSubscriberForEver(t *testing.T) {
+	s := newStation()
+	early := s.subscribe("news")
+	s.feed.Restart(feed.After(5))
+	s.lacks = true
+	late := s.subscribe("news")
+	if early.hungUp || late.starting == 0 {
+		t.Fatal("it has not waited for the fetch")
+	}
+	s.now += 5 * time.Second
+	s.poll()
+	s.poll()
+	s.publish("news", "next")
+	s.poll()
+	s.drain(late)
+	if !early.hungUp || late.hungUp || len(late.heard) != 1 {
+		t.Errorf("cut off: %v and %v; the second has heard %q", early.hungUp, late.hungUp, late.heard)
+	}
+}
+
+func TestOnlySubscriptionsThatHaveBegunAreCounted(t *testing.T) {
+	s, e, news := newStation(), new(ear), []byte("news")
+	e.driver = e
+	s.Channels.join(&e.subscriber, InChannel, "news")
+	for _, want := range []string{"0 0 []", "1 1 [news]"} {
+		if got := fmt.Sprint(s.Channels.Receivers(news, false), s.Channels.Count(InChannel, news), s.Channels.Names(InChannel)); got != want {
+			t.Errorf("got %s, want %s", got, want)
+		}
+		s.poll()
 	}
 }

@@ -18,8 +18,9 @@ import (
 //
 // Invariants:
 //  1. A group with a parked waiter has a lookout that runs.
-//  2. After a change to a key, each of its lines is roused: all of the line without a name, and the first of any other.
-//  3. When the first leaves such a line, the next is roused.
+//  2. After a change to a key, each of its lines is roused: all of the line without a name, and of any other
+//     the first that is sure to look, with those before it.
+//  3. When one of those leaves such a line, it is roused again.
 type lines struct {
 	mu       sync.Mutex
 	env      *Shared
@@ -28,11 +29,12 @@ type lines struct {
 
 // A place is a waiter's part in that.
 type place struct {
-	owner  request.Owner // is told when it is roused while parked
-	group  cluster.GroupID
-	in     []spot
-	parked bool
-	roused bool // since it was last parked
+	owner    request.Owner // is told when it is roused while parked
+	group    cluster.GroupID
+	in       []spot
+	parked   bool
+	roused   bool // since it was last parked
+	mayStall bool // its owner may be slow to hear of that
 }
 
 // A spot is a place in the line of one key.
@@ -108,7 +110,7 @@ func (ls *lines) leave(pl *place) {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
 	for _, s := range pl.in {
-		wasFirst := s.line.Front() == s.Element
+		wasFirst := s.isAtFront()
 		s.line.Remove(s.Element)
 		switch {
 		case s.line.Len() == 0:
@@ -117,6 +119,15 @@ func (ls *lines) leave(pl *place) {
 			s.line.rouse()
 		}
 	}
+}
+
+// isAtFront reports whether none is before s that is sure to look.
+func (s spot) isAtFront() bool {
+	e := s.Prev()
+	for e != nil && e.Value.(*place).mayStall {
+		e = e.Prev()
+	}
+	return e == nil
 }
 
 func (l *lookout) drop(t *topic, empty *line) {
@@ -133,12 +144,18 @@ func (l *lookout) drop(t *topic, empty *line) {
 }
 
 // park has pl's owner told once it is roused, which may have happened.
-func (ls *lines) park(pl *place) {
+func (ls *lines) park(pl *place, mayStall bool) {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
-	pl.parked = true
+	couldStall := pl.mayStall
+	pl.parked, pl.mayStall = true, mayStall
 	if pl.roused {
 		pl.rouse()
+		if mayStall && !couldStall { // it has stood for those behind it
+			for _, s := range pl.in {
+				s.line.rouse()
+			}
+		}
 	}
 	if l := ls.lookouts[pl.group]; !l.running {
 		l.running, l.cursor, l.pause = true, feed.Now, leastPause
@@ -161,8 +178,12 @@ func (pl *place) rouse() {
 }
 
 func (ln *line) rouse() {
-	for e := ln.Front(); e != nil && (ln.name == "" || e == ln.Front()); e = e.Next() {
-		e.Value.(*place).rouse()
+	for e := ln.Front(); e != nil; e = e.Next() {
+		pl := e.Value.(*place)
+		pl.rouse()
+		if ln.name != "" && !pl.mayStall {
+			return
+		}
 	}
 }
 
@@ -182,7 +203,7 @@ func (l *lookout) read() {
 		return
 	}
 	l.reads++
-	page := command.Page{Tag: []byte(oldest.Value.(*topic).tag), WholeGroup: len(l.tags) > 1, Count: 1 << 13, Cursor: l.cursor.Index, Skip: l.cursor.Skip}
+	page := command.Page{Tag: []byte(oldest.Value.(*topic).tag), WholeGroup: len(l.tags) > 1, KeysOnly: true, Count: 1 << 13, Cursor: l.cursor.Index, Skip: l.cursor.Skip}
 	l.all.mu.Unlock()
 
 	r := &l.request

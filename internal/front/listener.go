@@ -1,6 +1,7 @@
 package front
 
 import (
+	"cmp"
 	"container/list"
 	"time"
 
@@ -18,12 +19,16 @@ type listener struct {
 	starting, hearing list.List // of parts, oldest first
 	running           bool
 
-	reads   uint64 // that it has begun
-	cursor  feed.Position
-	large   bool // the next message does not fit a usual page
-	pause   time.Duration
-	request request.Request
+	reads    uint64 // that it has begun
+	cursor   feed.Position
+	large    bool // the next message does not fit a usual page
+	pause    time.Duration
+	fetching time.Duration // since when the replica has lacked the messages at the cursor, or 0
+	request  request.Request
 }
+
+// FetchTimeout is how long a reader of the feed waits for a replica to get older changes. A member that may have them can be down for good.
+const FetchTimeout = 5 * time.Second
 
 func (cs *Channels) listenerOf(g cluster.GroupID) *listener {
 	if cs.listeners[g] == nil {
@@ -84,12 +89,13 @@ func (l *listener) take() {
 		page = r.Items.First().Value
 	}
 	l.large, l.pause = !r.Refused && len(r.Items) == 0, min(max(2*l.pause, leastPause), mostPause)
+	lost := page.Valid() && l.isLost(page)
 	switch {
 	case l.large && !wasLarge:
 		l.pause = 0
-	case !page.Valid() || page.Status() == feed.Fetching:
+	case !page.Valid() || page.Status() == feed.Fetching && !lost:
 		l.pause = mostPause
-	case page.Status() == feed.Trimmed:
+	case lost:
 		for e := l.hearing.Front(); e != nil; e = e.Next() {
 			l.all.cutOff(e.Value.(*part).of.owner)
 		}
@@ -101,6 +107,17 @@ func (l *listener) take() {
 		r.Items = nil
 	}
 	l.all.env.After(l.pause, l.read)
+}
+
+// isLost is told of each page, and reports whether the messages at the cursor are not to be had.
+func (l *listener) isLost(page feed.Page) bool {
+	if page.Status() != feed.Fetching {
+		l.fetching = 0
+		return page.Status() == feed.Trimmed
+	}
+	now := l.all.env.Clock()
+	l.fetching = cmp.Or(l.fetching, now)
+	return now-l.fetching >= FetchTimeout
 }
 
 // hear delivers a page, and then begins the subscriptions that have waited for it. What a

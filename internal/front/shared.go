@@ -26,6 +26,8 @@ type Shared struct {
 	Stints   Stints
 	Channels Channels
 
+	Blocked atomic.Int64 // connections with a call that blocks
+
 	Stopping   atomic.Bool
 	Dismissing atomic.Bool // half the time for stopping is gone, so no more calls are run
 

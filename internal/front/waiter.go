@@ -23,7 +23,7 @@ import (
 // Invariants:
 //  1. It is in its keys' lines from before its first request, so no change after that goes unnoticed.
 //  2. It holds no credit, and while it is parked the cluster has nothing of it.
-//  3. An empty reply is one that the cluster has given since the command came.
+//  3. An empty reply is one that the cluster has given to a request that began after the wait was over.
 //  4. A write with an ID is run exactly once, unless its client has gone, and its reply is final.
 type waiter struct {
 	*syntax.Block
@@ -37,6 +37,8 @@ type waiter struct {
 	empty       []byte // the latest such reply, encoded; nil until it has parked
 	stopTimer   func()
 	interrupted bool
+	abandoned   bool // it is to end with errCrowdedOut
+	last        bool // its latest look began after the wait was over
 }
 
 // A resumer has its call collected, though the call's own request has not finished.
@@ -63,7 +65,10 @@ const (
 	retryWait = 100 * time.Millisecond
 )
 
-const errLeftWaiting syntax.Failure = "NOTREADY the connection ended while the command waited, so it was not executed"
+const (
+	errLeftWaiting syntax.Failure = "NOTREADY the connection ended while the command waited, so it was not executed"
+	errCrowdedOut  syntax.Failure = "NOTREADY too much input came behind this command while it waited, so it was not executed; give it a connection of its own"
+)
 
 // Blocks makes k wait as its command and arguments ask, if they do. It comes before k is started.
 func (k *Call) Blocks(cmd *syntax.Command, args [][]byte) {
@@ -93,6 +98,14 @@ func (p *Pipeline) InterruptWaiters() {
 	}
 }
 
+// AbandonWaiters ends them with an error, since their client may have hung up unseen.
+func (p *Pipeline) AbandonWaiters() {
+	for _, k := range p.waiters {
+		k.waiter.abandoned = true
+	}
+	p.InterruptWaiters()
+}
+
 // startWaiter is Start for a call that blocks.
 func (p *Pipeline) startWaiter(k *Call) {
 	p.Barrier()
@@ -116,7 +129,7 @@ func (p *Pipeline) startWaiter(k *Call) {
 		latest := p.Now + min(longestNamedWait, cmp.Or(retention/4, longestNamedWait))
 		w.until = min(cmp.Or(w.until, latest), latest)
 	}
-	w.place = place{owner: resumer{k}, group: r.Group}
+	w.place = place{owner: resumer{k}, group: r.Group, mayStall: p.mayStall()}
 	p.env.lines.join(&w.place, keys(), w.Line)
 	k.Kept += waiterCost + placeCost*len(w.in) + 2*len(k.Buf) + len(w.Probe)
 	if p.tagged {
@@ -125,6 +138,9 @@ func (p *Pipeline) startWaiter(k *Call) {
 		p.slots.enter(k)
 	}
 	p.admit(k)
+	if len(p.waiters) == 0 {
+		p.env.Blocked.Add(1)
+	}
 	p.waiters = append(p.waiters, k)
 	p.look(k)
 }
@@ -148,7 +164,7 @@ func (p *Pipeline) act(k *Call) {
 	if r.Kind == request.Write && w.empty != nil {
 		renewed, there := p.driver.Present()
 		if !there {
-			p.giveEmpty(k)
+			p.giveUp(k, errLeftWaiting)
 			return
 		}
 		*r = w.first
@@ -178,7 +194,7 @@ func (p *Pipeline) resume(k *Call) {
 		w.stopTimer()
 		p.blockedUntil, p.MayHaveLeft, k.read = p.Now, true, p.Now
 		if p.isOver(w) {
-			p.endWait(k)
+			p.endWait(k, false)
 		} else {
 			p.look(k)
 		}
@@ -218,6 +234,9 @@ func (p *Pipeline) waitsOn(k *Call) bool {
 		w.empty = reply.Append(w.empty[:0])
 		p.park(k, false)
 		return true
+	case reply.Kind == value.WrongType && r.Kind == request.Read && w.empty != nil && len(w.in) == 1: // it may become a stream again
+		p.park(k, false)
+		return true
 	case unrun && r.Rejected == nil && w.empty != nil:
 		p.park(k, true)
 		return true
@@ -240,7 +259,7 @@ func (p *Pipeline) isOver(w *waiter) bool {
 func (p *Pipeline) park(k *Call, retry bool) {
 	w := k.waiter
 	if p.isOver(w) {
-		p.endWait(k)
+		p.endWait(k, retry)
 		return
 	}
 	wait := time.Duration(0)
@@ -254,30 +273,50 @@ func (p *Pipeline) park(k *Call, retry bool) {
 	if lines := &p.env.lines; wait > 0 {
 		w.stopTimer = p.env.After(wait, func() { lines.rouse(&w.place) })
 	}
-	p.env.lines.park(&w.place)
+	p.env.lines.park(&w.place, p.mayStall())
 }
 
-// endWait answers a call that has found nothing. Only the log can say so of an ID, under which another copy may have run.
-func (p *Pipeline) endWait(k *Call) {
-	if k.waiter.named {
+// mayStall reports whether the connection has other output. While its client takes none of that, no call of it is collected.
+// A tagged one mostly has a little, and may have thousands of waiters, which must not all be roused at each change.
+func (p *Pipeline) mayStall() bool {
+	if p.tagged {
+		return p.Out.Unsent() > SmallRoom
+	}
+	return p.Out.Unsent() > 0 || p.Subscribed()
+}
+
+// endWait is told that k's wait is over, and whether its latest request was refused. A change may have gone unnoticed, so it looks
+// once more. Only the log can say of an ID that it has found nothing, since another copy may have run.
+func (p *Pipeline) endWait(k *Call, refused bool) {
+	switch w := k.waiter; {
+	case w.named:
 		p.act(k)
-	} else {
-		p.giveEmpty(k)
+	case p.Revoked.Load():
+		p.giveUp(k, ErrRevoked)
+	case p.Broken:
+		p.giveUp(k, errLeftWaiting)
+	case w.abandoned:
+		p.giveUp(k, errCrowdedOut)
+	case !w.last:
+		w.last, p.blockedUntil = true, p.Now
+		p.look(k)
+	case refused:
+		p.giveUp(k, ErrRefused)
+	default:
+		reply, _ := value.Cut(w.empty)
+		p.answerWaiter(k, func(dst []byte, k *Call) []byte { return wording.AppendValue(dst, k.Version, reply) })
 	}
 }
 
-func (p *Pipeline) giveEmpty(k *Call) {
-	w := k.waiter
+func (p *Pipeline) giveUp(k *Call, why syntax.Failure) {
+	p.answerWaiter(k, func(dst []byte, k *Call) []byte { return wording.AppendFailure(dst, k.worded(why)) })
+}
+
+func (p *Pipeline) answerWaiter(k *Call, f Form) {
 	if k.once {
 		p.leaveOpen(k.Slot, k.openID())
 	}
-	reply, _ := value.Cut(w.empty)
-	k.state, k.form = answered, func(dst []byte, k *Call) []byte {
-		if w.named {
-			return wording.AppendFailure(dst, k.worded(errLeftWaiting))
-		}
-		return wording.AppendValue(dst, k.Version, reply)
-	}
+	k.state, k.form = answered, f
 	p.dropWaiter(k)
 	p.settle(k)
 }
@@ -286,4 +325,7 @@ func (p *Pipeline) dropWaiter(k *Call) {
 	p.env.lines.leave(&k.waiter.place)
 	i := slices.Index(p.waiters, k)
 	k.waiter, p.waiters = nil, slices.Delete(p.waiters, i, i+1)
+	if len(p.waiters) == 0 {
+		p.env.Blocked.Add(-1)
+	}
 }

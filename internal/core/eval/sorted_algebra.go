@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/effect"
 	"github.com/tallyhoe/verdict/internal/model/syntax"
 	"github.com/tallyhoe/verdict/internal/model/value"
@@ -58,6 +59,18 @@ func (w weighted) score(m Member) float64 {
 		return w.weight
 	}
 	return orZero(scoreOf(m) * w.weight)
+}
+
+// intersect adds the member m of a further input to its score. Here Redis does not take a product that is no number for 0:
+// that makes a sum 0, and is passed over by MIN and MAX.
+func (c *combination) intersect(t *Tx, score float64, input weighted, m Member) float64 {
+	if t.rules.Level < cluster.ZInterLevel || input.of == effect.Set {
+		return c.aggregate(score, input.score(m))
+	}
+	if product := scoreOf(m) * input.weight; !math.IsNaN(product) || !math.IsNaN(c.aggregate(0, product)) {
+		return c.aggregate(score, product)
+	}
+	return score
 }
 
 func sumOfScores(a, b float64) float64 { return orZero(a + b) }
@@ -156,7 +169,7 @@ func (c *combination) members(t *Tx) (members []Member) {
 			other, ok := c.inputs[i].Get(m.Name)
 			wanted = ok == (c.op == intersection)
 			if ok {
-				score = c.aggregate(score, c.inputs[i].score(other))
+				score = c.intersect(t, score, c.inputs[i], other)
 			}
 		}
 		if wanted {

@@ -92,6 +92,9 @@ func (c Change) Value() (v []byte, ok bool) {
 	return c[changeHeader+len(c.Key()):], c.Kind() == Set && effect.Type(c[31]) == effect.String
 }
 
+// dropValue is for a copy of c that ends after the key.
+func (c Change) dropValue() { le.PutUint32(c[24:], 0) }
+
 // Changes are encoded changes, in order.
 type Changes []byte
 

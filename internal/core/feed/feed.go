@@ -208,10 +208,16 @@ func (f *Feed) Read(buf []byte, p command.Page, size int) Page {
 			if tag, _ := cluster.Tag(c.Key()); !p.WholeGroup && !bytes.Equal(tag, p.Tag) {
 				continue
 			}
+			if p.KeysOnly {
+				c = c[:changeHeader+len(c.Key())]
+			}
 			if left == 0 || len(page)+len(c) > size && len(page) > pageHeader {
 				return page.end(Partial, c.Start())
 			}
 			page, left = append(page, c...), left-1
+			if p.KeysOnly {
+				Change(page[len(page)-len(c):]).dropValue()
+			}
 		}
 		searched += len(b.changes)
 		if searched >= maxSearch {

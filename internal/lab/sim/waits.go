@@ -271,18 +271,22 @@ func (w *waits) judgeHangUp(b *blocked, value string) {
 
 func (w *waits) judgeReply(b *blocked, st *stream, reply resp.Reply, owned []string) {
 	s, words, ids := w.s, b.commands[0].words, entriesIn(reply)
+	early := b.block == 0 || st.ended-b.sent < b.block
 	if head := reply; head.Next().IsError() {
 		r, _ := refusal.Of(string(reply[1:]))
-		if st.port.parked != 0 && b.consumer == "" || r.Code == "" || r.Resend == refusal.Mended && r.Code != "IDAHEAD" || r.Effect == refusal.None && len(owned) > 0 {
+		gaveUp := st.port.parked != 0 && b.consumer == "" && (early || r.Code != "REFUSED") // only its last look may be refused
+		if gaveUp || r.Code == "" || r.Resend == refusal.Mended && r.Code != "IDAHEAD" || r.Effect == refusal.None && len(owned) > 0 {
 			s.fail("wait-reply", "%q got %q, and has taken %v", words, reply, owned)
 		}
 		return
 	}
-	switch early := b.block == 0 || st.ended-b.sent < b.block; {
+	switch {
 	case b.consumer != "" && !slices.Equal(ids, owned):
 		s.fail("delivery", "%q got %q, and has taken %v", words, reply, owned)
 	case len(ids) == 0 && early && b.prefix == "":
 		s.fail("wait-reply", "%q got %q after %v", words, reply, st.ended-b.sent)
+	case len(ids) == 0 && b.consumer == "" && w.missedEntry(b):
+		s.fail("wait-reply", "%q got %q, though an entry was acknowledged while it waited", words, reply)
 	case len(ids) == 0:
 		s.mark("wait.timed-out")
 	case b.consumer == "":
@@ -292,6 +296,19 @@ func (w *waits) judgeReply(b *blocked, st *stream, reply resp.Reply, owned []str
 	case st.port.parked != 0:
 		s.mark("wait.delivered")
 	}
+}
+
+// missedEntry reports whether an entry that the XREAD b is owed was acknowledged before its time was up.
+func (w *waits) missedEntry(b *blocked) bool {
+	acknowledged := func(st *stream) bool {
+		reply := st.replies[0]
+		return reply != nil && !reply.Next().IsError() && st.ended != 0 && st.ended < b.sent+b.block
+	}
+	return slices.ContainsFunc(w.read(b.key, "XRANGE", b.key, "-", "+").Elements, func(e family.Reply) bool {
+		return w.isOwed(b, e) && slices.ContainsFunc(w.batches, func(add *batch) bool {
+			return slices.Contains(add.commands[0].words, e.Elements[1].Elements[1].Text) && slices.ContainsFunc(add.streams, acknowledged)
+		})
+	})
 }
 
 // judgeStart checks that an XREAD from $ has skipped nothing that came while it waited.

@@ -8,7 +8,7 @@ import "encoding/binary"
 type Page struct {
 	Tag        []byte // of the keys that are wanted
 	WholeGroup bool   // all of the group's are
-	KeysOnly   bool   // List: leave out the values
+	KeysOnly   bool   // leave out the values; a node of an earlier release does so only for List
 	Messages   bool   // Changes: give those, and no changes to keys
 	Count      uint32
 

@@ -26,9 +26,6 @@ const (
 
 	// tagPage is the room for a page of one tag's changes. Each reader that waits holds that much.
 	tagPage = 32 << 10
-
-	// fetchTimeout is how long a CHANGES waits for a replica to get older changes, before it is refused.
-	fetchTimeout = 5 * time.Second
 )
 
 // appendCursor appends a feed cursor: group-index-skip-cluster.
@@ -180,7 +177,7 @@ func (f *follower) readReplica() (page feed.Page, served bool) {
 			return page, served
 		}
 		f.moveTo(page.Next())
-		if page.Status() == feed.Complete || time.Since(began) > fetchTimeout || f.mustEnd() {
+		if page.Status() == feed.Complete || time.Since(began) > front.FetchTimeout || f.mustEnd() {
 			return page, true
 		}
 		if page.Status() == feed.Fetching {

@@ -55,27 +55,44 @@ func (c *conn) noteHangUp() {
 		c.noteEnd()
 	} else if !isClosed(c.inputOver) && c.inputMayHideHangUp() {
 		// Only a reply can show if the client is still there, and a block sends none.
-		c.endBlocks()
+		c.endFollowing()
 		c.MayHaveLeft = true
+		if c.waitsBeforeHiddenInput() && !c.mustLook(true) {
+			c.AbandonWaiters()
+		}
 	}
+}
+
+// waitsBeforeHiddenInput reports whether a command blocks, and a hang-up behind it can be seen only by reading ahead.
+// Such a command must not end early, since its empty reply would say that nothing has come.
+func (c *conn) waitsBeforeHiddenInput() bool {
+	return c.ReaderWaits && c.Waiters() > 0 && c.kernelMayHideHangUp(0)
 }
 
 // endBlocks ends the blocks that have begun.
 func (c *conn) endBlocks() {
+	c.endFollowing()
+	c.InterruptWaiters()
+}
+
+// endFollowing ends those of CHANGES and CART WAIT, whose replies are true at any time.
+func (c *conn) endFollowing() {
 	if !isClosed(c.inputOver) {
 		close(c.unblock)
 		c.unblock = make(chan struct{})
-		c.InterruptWaiters()
 	}
 }
 
 // hidesHangUp is so much unread input that the client's machine may be holding more, and a hang-up behind it.
 const hidesHangUp = 32 << 10
 
-func (c *conn) inputMayHideHangUp() bool {
+func (c *conn) inputMayHideHangUp() bool { return c.kernelMayHideHangUp(c.lookahead.Len()) }
+
+// kernelMayHideHangUp counts so many bytes as unread, besides the kernel's.
+func (c *conn) kernelMayHideHangUp(taken int) bool {
 	kernel := socket.Inspect(c.rawSock)
 	unread := kernel.Unread()
-	return unread+c.lookahead.Len() >= hidesHangUp || unread > 0 && kernel.Input().WindowIsShut()
+	return unread+taken >= hidesHangUp || unread > 0 && kernel.Input().WindowIsShut()
 }
 
 func isClosed(ch <-chan struct{}) bool {

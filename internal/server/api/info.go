@@ -76,9 +76,13 @@ type infoSection struct{ name, text string }
 func (s *Server) infoSections() []infoSection {
 	mode, clusterEnabled := s.mode()
 	f, held := s.figures(), s.Budget.All.Load()
+	loading := 1
+	if isClosed(s.attached) {
+		loading = 0
+	}
 	var keyspace string
 	if f.Keys > 0 {
-		keyspace = fields("db0", fmt.Sprintf("keys=%d,expires=%d,avg_ttl=0", f.Keys, f.Expiring))
+		keyspace = fields("db0", fmt.Sprintf("keys=%d,expires=%d", f.Keys, f.Expiring))
 	}
 	return []infoSection{
 		{"Server", fields(
@@ -88,9 +92,9 @@ func (s *Server) infoSections() []infoSection {
 			"process_id", os.Getpid(),
 			"run_id", runID,
 			"uptime_in_seconds", int(time.Since(s.started).Seconds()))},
-		{"Clients", fields("connected_clients", s.Budget.Conns.Load(), "blocked_clients", 0, "held_bytes", held)},
+		{"Clients", fields("connected_clients", s.Budget.Conns.Load(), "blocked_clients", s.Blocked.Load(), "held_bytes", held)},
 		{"Memory", fields("used_memory", f.Memory+held, "maxmemory", f.MemoryLimit, "maxmemory_policy", "noeviction")},
-		{"Persistence", fields("loading", 0, "rdb_bgsave_in_progress", 0, "aof_rewrite_in_progress", 0)},
+		{"Persistence", fields("loading", loading)},
 		{"Stats", fields("total_connections_received", s.lastID.Load(), "total_commands_processed", s.commandsRun.load(), "evicted_keys", 0)},
 		{"Replication", fields("role", "master", "connected_slaves", 0)},
 		{"Cluster", fields("cluster_enabled", clusterEnabled)},

@@ -31,11 +31,11 @@ const (
 // mustLook reports whether to read ahead for one of the first two reasons. With flowing set, it has begun to, and input still comes.
 // Of a client that needs no watching, more input would only lengthen a backlog.
 func (c *conn) mustLook(flowing bool) bool {
-	watched := c.NeedsWatching()
-	if !watched && !c.server.cfg.Proxy || c.inputFailed || c.role == auth.Guest {
+	watched, blocked := c.NeedsWatching(), c.waitsBeforeHiddenInput()
+	if !watched && !blocked && !c.server.cfg.Proxy || c.inputFailed || c.role == auth.Guest {
 		return false
 	}
-	wanted := flowing || watched && c.arrivals.Hidden() || c.IsDelayed() && c.arrivals.Pending()
+	wanted := flowing || blocked || watched && c.arrivals.Hidden() || c.IsDelayed() && c.arrivals.Pending()
 	growth := c.lookahead.Growth(stepAhead)
 	return wanted && c.lookahead.Size()+growth <= mostAhead && c.Account.Fits(growth, front.ForSpeed)
 }

@@ -78,7 +78,7 @@ func checkListening(s *spec) error {
 
 // plainForm returns the form of a write without an ID. That of a PUBLISH counts this server's subscribers, as a node of Redis Cluster does.
 func (c *conn) plainForm(s *spec, args [][]byte) front.Form {
-	if sharded := s.name == "spublish"; sharded || s.name == "publish" {
+	if sharded := s.name == "spublish"; (sharded || s.name == "publish") && isClosed(c.server.attached) {
 		return front.CountingForm(c.server.Channels.Receivers(args[1], sharded))
 	}
 	return front.PlainForm
