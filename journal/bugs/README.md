@@ -632,3 +632,10 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [suspect-4. `CANCEL` at a node said `not-applied` of a write that had committed behind `--tag`](suspect-4-a-cancel-missed-the-tags-group.md)
 - [resend-5. A pipeline that had stopped moving was not found by its copy](resend-5-a-pipeline-that-had-stopped-was-not-listed.md)
 - [J215. While the cluster is slow, a proxy's write with `ONCE` can be later than a lease](J215-a-a-slow-cluster-lengthens-a-proxys-lease.md) **open**
+- [ledger8-4. A blocked read said that nothing came, from old state](ledger8-4-a-blocked-read-said-nothing-came.md)
+- [suspect-15. Input behind a blocked read ended it with null](suspect-15-input-ended-a-blocked-read.md)
+- [field-6. Three replies differed from Redis's, and `INFO` had constants](field-6-three-replies-differed-from-redis.md)
+- [types-5. One frozen consumer kept all others waiting](types-5-a-frozen-consumer-starved-the-others.md)
+- [ledger8-2. Writes to another tag delayed a blocked read](ledger8-2-a-busy-tag-delayed-blocked-reads.md)
+- [conn9-3. Subscribers stayed open and got nothing](conn9-3-subscribers-stayed-open-and-deaf.md)
+- [conn9-5. `PUBLISH` counted a subscriber that did not get the message](conn9-5-publish-counted-a-subscriber-too-early.md)
