@@ -11,3 +11,4 @@
 **Cost.** A `PUBLISH` visits each subscription to count it.
 
 **Tests.** TestOnlySubscriptionsThatHaveBegunAreCounted fails without the fix. The model's script loses none of 100.
+TestPubSubKeepsToRoles used that count to see that a subscription waited for a stalled group, and that it had ended. It now asks the connection.

@@ -15,9 +15,25 @@ func TestPubSubKeepsToRoles(t *testing.T) {
 	revoked := r.dial()
 	revoked.expect("AUTH ann ann", "OK")
 	revoked.send("SUBSCRIBE news")
-	eventually(t, "she is counted", func() bool { return reader.do("PUBSUB NUMSUB news") == "[news 1]" })
+	var hers *conn
+	subscribed := func(c *conn) bool {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		return c.Subscribed()
+	}
+	eventually(t, "her subscription waits", func() bool {
+		r.eachConn(func(c *conn) {
+			if subscribed(c) {
+				hers = c
+			}
+		})
+		return hers != nil
+	})
+	reader.expect("PUBSUB NUMSUB news", "[news 0]")
 	setRole("")
 	revoked.want("-NOTREADY …", hungUp)
-	reader.expect("PUBSUB NUMSUB news", "[news 0]")
+	if subscribed(hers) {
+		t.Error("her subscription has outlasted her role")
+	}
 	r.stallAll(false)
 }
