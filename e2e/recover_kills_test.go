@@ -23,7 +23,13 @@ func (o operator) setPlacementApart() (added []*local.Node) {
 	founders := o.Config().Nodes
 	for _, from := range o.Nodes()[founders/2 : founders] {
 		added = append(added, o.add())
-		o.run("move", "--group", "placement", "--from", from.Name, "--to", added[len(added)-1].Name)
+		eventually(o.t, "the new node counts as up", func() bool { // after a stall, it is suspected for a moment
+			_, err := o.Run(bounded(o.t), "move", "--group", "placement", "--from", from.Name, "--to", added[len(added)-1].Name)
+			if err != nil && !strings.Contains(err.Error(), "cannot take a replica") {
+				o.t.Fatal(err)
+			}
+			return err == nil
+		})
 	}
 	o.awaitSettled()
 	return added

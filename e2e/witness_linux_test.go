@@ -7,7 +7,6 @@ import (
 	"os/exec"
 	"regexp"
 	"runtime"
-	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -78,15 +77,18 @@ func onWitnessedCores(*local.Node) error { return keepTo(firstCores(witnessedCor
 
 type interval struct{ from, to time.Time }
 
-// witnesses has the times that stalls have spoiled: each stall, and an election timeout after it.
+// witnesses has the stalls of some cores.
 type witnesses struct {
-	mu      sync.Mutex
-	spoiled []interval
+	mu     sync.Mutex
+	stalls []interval
 }
 
-func startWitnesses(t *testing.T) *witnesses {
+// witnessDelay is how long to wait for the report of a stall, which comes once it has ended.
+const witnessDelay = time.Second
+
+func startWitnesses(t *testing.T, cores []int) *witnesses {
 	w := new(witnesses)
-	for _, core := range firstCores(witnessedCores) {
+	for _, core := range cores {
 		if err := w.start(t, core); err != nil {
 			t.Logf("core %d has no witness, so none of its stalls is allowed for: %v", core, err)
 		}
@@ -129,17 +131,28 @@ func (w *witnesses) start(t *testing.T, core int) error {
 			var from, to int64
 			fmt.Sscan(lines.Text(), &from, &to)
 			w.mu.Lock()
-			w.spoiled = append(w.spoiled, interval{time.Unix(0, from), time.Unix(0, to).Add(local.DefaultElectionTimeout)})
+			w.stalls = append(w.stalls, interval{time.Unix(0, from), time.Unix(0, to)})
 			w.mu.Unlock()
 		}
 	}()
 	return nil
 }
 
-func (w *witnesses) isSpoiled(at time.Time) bool {
+// stalledIn returns the sum of the stalls that reach into that time.
+func (w *witnesses) stalledIn(in interval) (sum time.Duration) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return slices.ContainsFunc(w.spoiled, func(s interval) bool { return !at.Before(s.from) && !at.After(s.to) })
+	for _, s := range w.stalls {
+		if s.from.Before(in.to) && s.to.After(in.from) {
+			sum += s.to.Sub(s.from)
+		}
+	}
+	return sum
+}
+
+// isSpoiled reports whether that time is in a stall, or within an election timeout after one.
+func (w *witnesses) isSpoiled(at time.Time) bool {
+	return w.stalledIn(interval{at.Add(-local.DefaultElectionTimeout), at}) > 0
 }
 
 // undisturbed returns how much of the rounds no stall has spoiled.
@@ -159,7 +172,7 @@ func (w *witnesses) undisturbed(rounds []interval) (sum time.Duration) {
 // The load is repeated until that time is as long as one round of it. Every round is judged, and no result decides whether another follows.
 // Before each, prepare runs, unless it is nil.
 func expectNoLoss(t *testing.T, c *local.Cluster, loss *regexp.Regexp, prepare, load func()) {
-	w := startWitnesses(t)
+	w := startWitnesses(t, firstCores(witnessedCores))
 	var rounds []interval
 	for shortest := longestGathering; w.undisturbed(rounds) < shortest; {
 		if len(rounds) > 0 && time.Since(rounds[0].from) > longestGathering {
@@ -174,7 +187,7 @@ func expectNoLoss(t *testing.T, c *local.Cluster, loss *regexp.Regexp, prepare, 
 		rounds, shortest = append(rounds, interval{began, time.Now()}), min(shortest, time.Since(began).Truncate(time.Millisecond))
 	}
 	ended := time.Now()
-	time.Sleep(time.Second) // a stall is reported once it has ended
+	time.Sleep(witnessDelay)
 	excused := 0
 	for _, n := range c.Nodes() {
 		for line := range strings.Lines(textOf(t, n.Log)) {

@@ -26,3 +26,11 @@ Both tests are marked as open bugs.
 
 - TestAHotGroupLeavesALeaderWhoseLinkToTheGatewaysIsFull skipped if holds were refused before its fault. It now logs that, and goes on.
 - TestVerdictsArePromptAtGatewaysOnASlowNetwork skipped if no hold was pending at the election. It now makes another failover then.
+
+## Tests that still try again
+
+TestProxyRepliesAsANodeDoesWithoutAReset and TestAHealthyClusterRefusesNothingOfASlowPipeline are unchanged. A stalled disk can disturb them too, and no witness sees that.
+
+## A move that only prepares a test
+
+Under planted stalls, `verdict move` refused a node that had just joined, as down. It had been suspected for a moment, so the refusal was true. The tests of recoveries now wait until that node counts as up.
