@@ -328,6 +328,21 @@ func TestARepairNamesARefundedCartThatIsOpenAgain(t *testing.T) {
 	same(t, c.served("GET", last), "lock:"+cart.name)
 }
 
+// Beyond the memory limit, only the record and the first part of a large cart have notes that name its parts.
+func TestARepairNamesASoldPartWhoseNoteNamesNoOther(t *testing.T) {
+	t.Parallel()
+	untimed(t)
+	o := operate(t, local.Config{Nodes: 1, Groups: 4})
+	c := dial(t, o.Node("n1").Addr)
+	const name = "season"
+	c.served("MSET", "{b}:7", "sold:"+name, "{b}/cart:"+name, "sold")
+	c.served("SET", "verdict/cart:"+name+":{b}", listOf(name)+" ", "EX", 7*24*3600)
+	o.refuses("1 of the carts may be half sold", "repair-carts")
+
+	c.served("SET", "verdict/cart:"+name+":"+listOf(name), listOf(name)+" ", "EX", 7*24*3600) // so its record was deleted
+	o.run("repair-carts")
+}
+
 func TestARepairSellsNoHoldOfARefundedCart(t *testing.T) {
 	t.Parallel()
 	o := operate(t, local.Config{Nodes: 1, Groups: 4})

@@ -83,7 +83,7 @@ func printCarts(w io.Writer, r carts.Report) (printed bool) {
 	}
 	for _, c := range r.Unsettled {
 		if c.Parts == "" {
-			fmt.Fprintf(w, "Cart %s MAY BE HALF SOLD. Its record is lost, and its locked seats have the value lock:%[1]s.\n", c.Name)
+			fmt.Fprintf(w, "Cart %s MAY BE HALF SOLD. Its record is lost, and its seats have the value lock:%[1]s or sold:%[1]s.\n", c.Name)
 		} else {
 			fmt.Fprintf(w, "Cart %s MAY BE HALF SOLD. It had %s\n", c.Name, c.Parts)
 		}

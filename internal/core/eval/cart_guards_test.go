@@ -190,3 +190,14 @@ func TestEntriesOfLevel11HaveNoneOfTheCartsGuards(t *testing.T) {
 	g.beginAtLevel11(true)
 	g.expect(t, "XREADGROUP GROUP pay "+long+" STREAMS "+outbox+" > -> [[…")
 }
+
+func TestNoWorkerGetsARefundWhileAnotherHasTheSale(t *testing.T) {
+	open := mark.OpenBug(t, "outbox-1", "bob has got")
+	g, outbox := lockAnnsCart(t), annsList.Outbox()
+	g.closeAnn(cart.Sold)
+	g.expect(t, "XGROUP CREATE "+outbox+" pay 0 -> +OK", "XREADGROUP GROUP pay eve STREAMS "+outbox+" > -> [[…", "CART REFUND ann -> :1")
+	g.closeAnn(cart.Refunded)
+	if got := g.do("XREADGROUP GROUP pay bob STREAMS " + outbox + " >"); strings.Contains(got, "refunded") {
+		open.Errorf("bob has got %s", got)
+	}
+}

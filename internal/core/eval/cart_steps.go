@@ -93,7 +93,12 @@ func (p *cartPart) seatValue(mark cart.State) string {
 	return string(mark) + ":" + p.name
 }
 
-func (p *cartPart) hasSeat(it cart.Item) bool { return p.t.text(it.Key) == p.seatValue(p.mark) }
+// hasSeat does not copy the key's value, which may have a megabyte.
+func (p *cartPart) hasSeat(it cart.Item) bool {
+	p.t.charge(keyWork)
+	k := p.t.get([]byte(it.Key))
+	return k.Type == effect.String && string(k.Value) == p.seatValue(p.mark)
+}
 
 func (p *cartPart) isFreed(it cart.Item) bool { return it.Units == cart.Seat && !p.hasSeat(it) }
 

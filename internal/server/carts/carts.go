@@ -45,7 +45,7 @@ type Report struct {
 // An Unsettled cart needs the operator, who knows what was paid and refunded.
 type Unsettled struct {
 	Name  string `json:"name"`
-	Parts string `json:"parts,omitempty"` // as in its record; empty if only a lock is left
+	Parts string `json:"parts,omitempty"` // as in its record; empty if that is lost, with every note that had them
 }
 
 // Repair mends the carts of a cluster with so many groups. It connects with copies of to.

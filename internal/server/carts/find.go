@@ -76,7 +76,7 @@ func (c *cart) isTorn() bool {
 var (
 	recordKey = regexp.MustCompile(`^(\{carts:\d+\}):order:([\w.-]+)$`)
 	markKey   = regexp.MustCompile(`^\{[^}]+\}/cart:([\w.-]+)$`)
-	noteKey   = regexp.MustCompile(`^verdict/cart:([\w.-]+):\{`)
+	noteKey   = regexp.MustCompile(`(?s)^verdict/cart:([\w.-]+):(\{.*)$`)
 )
 
 // findTorn returns the carts to repair, by name. One whose contents are lost is nil. After an error it returns those found so far.
@@ -123,7 +123,11 @@ func (s *store) scanGroup(ctx context.Context, groupKey string, report func(stri
 			if m := recordKey.FindStringSubmatch(key); m != nil {
 				carts = append(carts, &cart{name: m[2], list: m[1], parts: parts, tags: tagsOf(parts)})
 			} else if m := noteKey.FindStringSubmatch(key); m != nil {
-				carts = append(carts, &cart{name: m[1], list: first, parts: parts, tags: tagsOf(parts)})
+				c := &cart{name: m[1], list: first, parts: parts, tags: tagsOf(parts)}
+				if parts == "" { // it was written beyond the memory limit, and knows only its own
+					c.tags = m[2:]
+				}
+				carts = append(carts, c)
 			} else if m := markKey.FindStringSubmatch(key); m != nil && first == "lock" {
 				if lost, err := s.lacksRecord(ctx, m[1]); err != nil {
 					return err
@@ -136,7 +140,12 @@ func (s *store) scanGroup(ctx context.Context, groupKey string, report func(stri
 			return err
 		}
 		for _, c := range carts {
-			if c.isTorn() || c.lacksNote {
+			switch {
+			case c.parts == "" && c.tags != nil:
+				if c.record == "" && c.has("sold") {
+					report(c.name, nil) // unless a whole note is found too
+				}
+			case c.isTorn() || c.lacksNote:
 				report(c.name, c)
 			}
 		}
