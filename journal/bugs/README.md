@@ -639,3 +639,4 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [ledger8-2. Writes to another tag delayed a blocked read](ledger8-2-a-busy-tag-delayed-blocked-reads.md)
 - [conn9-3. Subscribers stayed open and got nothing](conn9-3-subscribers-stayed-open-and-deaf.md)
 - [conn9-5. `PUBLISH` counted a subscriber that did not get the message](conn9-5-publish-counted-a-subscriber-too-early.md)
+- [outbox-1. One worker can get `refunded` while another still has `sold`](outbox-1-a-refund-overtakes-its-sale.md) **open**
