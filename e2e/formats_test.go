@@ -16,11 +16,12 @@ import (
 	"github.com/tallyhoe/verdict/internal/storage/store"
 )
 
-// The first formats that testdata/formats/make.sh gives transactions, pools and scripts, and the writes of level 10.
+// The first formats that testdata/formats/make.sh gives transactions, pools and scripts, the writes of level 10, and collections.
 const (
 	formatWithTransactions = 3
 	formatWithPools        = 8
 	formatWithCancels      = 10
+	formatWithCollections  = 11
 )
 
 func unzip(t *testing.T, path string) (dir string) {
@@ -33,7 +34,7 @@ func unzip(t *testing.T, path string) (dir string) {
 }
 
 // newestSavedFormat is the last in testdata/formats.
-const newestSavedFormat = 10
+const newestSavedFormat = 11
 
 // When OldestLevel rises, this asks for the files of the release that has that level.
 func TestAFolderAndABackupOfEveryReleasedFormatOpenWhole(t *testing.T) {
@@ -105,6 +106,16 @@ func expectOldSale(t *testing.T, addr string, format, checks int) {
 	if format >= formatWithCancels {
 		want["{a}retyped"], want["{b}patched"], want["{b}sequenced"] = nil, "\x00xxx", "30"
 		want["{a}copied"] = c.served("GET", "{a}drawn").(string)
+	}
+	if format >= formatWithCollections {
+		for line, n := range map[string]int64{"SCARD {b}set": 300, "HLEN {b}hash": 300, "ZCARD {b}ranks": 297, "ZCARD {b}union": 298, "XLEN {b}stream": 300, "BITCOUNT {b}bits": 3} {
+			name, key, _ := strings.Cut(line, " ")
+			same(t, c.served(name, key), any(n))
+		}
+		for round := 1; round <= 3; round++ {
+			want[fmt.Sprint("{b}cart", round)] = fmt.Sprint("sold:cart", round)
+			same(t, c.served("XPENDING", "{b}stream", fmt.Sprint("g", round)).([]any)[0], any(int64(5)))
+		}
 	}
 	for key, value := range want {
 		if got := c.served("GET", key); got != value {

@@ -72,6 +72,7 @@ func verifyArchive(cmd *cobra.Command, store archiver.Store, place string, asJSO
 	if err != nil {
 		return fmt.Errorf("%s cannot be restored: %w", place, err)
 	}
+	warnOfReplay(cmd.ErrOrStderr(), last)
 	took := time.Since(began)
 	if asJSON {
 		return printJSON(cmd.OutOrStdout(), map[string]any{

@@ -74,7 +74,7 @@ func restoreFrom(cmd *cobra.Command, r *remote, path string, choice *restoreChoi
 	progress := groupProgress(cmd, "sent")
 	accept := func(h backup.Header) error { return choice.accept(cmd.Context(), *r, h) }
 	if archiver.IsArchive(path) {
-		state, err := choice.replay(cmd.Context(), *r, path)
+		state, err := choice.replay(cmd.Context(), *r, path, cmd.ErrOrStderr())
 		if err != nil {
 			return backup.Summary{}, nil, fmt.Errorf("%s cannot be restored: %w", path, err)
 		}

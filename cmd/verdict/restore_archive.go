@@ -43,7 +43,7 @@ func addRestoreFlags(cmd *cobra.Command) *restoreChoice {
 }
 
 // replay returns the chosen cut as a backup.
-func (c *restoreChoice) replay(ctx context.Context, r remote, place string) (io.ReadCloser, error) {
+func (c *restoreChoice) replay(ctx context.Context, r remote, place string, notes io.Writer) (io.ReadCloser, error) {
 	store, err := archiver.OpenStore(place)
 	if err != nil {
 		return nil, err
@@ -59,7 +59,14 @@ func (c *restoreChoice) replay(ctx context.Context, r remote, place string) (io.
 	if err != nil {
 		return nil, err
 	}
+	warnOfReplay(notes, replayed)
 	return replayed.Backup(), nil
+}
+
+func warnOfReplay(notes io.Writer, replayed *archiver.Replayed) {
+	if replayed.Warning != "" {
+		fmt.Fprintln(notes, "verdict:", replayed.Warning)
+	}
 }
 
 // accept fails if the backup with this header may not found a cluster. A salvage has ended its cluster, whatever still answers.

@@ -70,6 +70,7 @@ func extractFrom(cmd *cobra.Command, path string, choice *restoreChoice, x *bulk
 		if err != nil {
 			return backup.Header{}, err
 		}
+		warnOfReplay(cmd.ErrOrStderr(), replayed)
 		return replayed.Header, replayed.EachGroup(x.Add)
 	}
 	if !choice.until.IsZero() {

@@ -62,6 +62,16 @@ sell() {
 		[[ $(cli CANCEL '{a}count' "$id") == not-applied* ]]
 		echo "$id" >>cancelled
 	fi
+	if ((format >= 11)); then
+		for member in $(seq 100); do
+			echo "SADD {b}set $1:$member"
+			echo "HSET {b}hash $1:$member v"
+			echo "ZADD {b}ranks $member $1:$member"
+			echo "XADD {b}stream $1-$member seat $member"
+		done | cli >/dev/null
+		printf '%s\n' "SETBIT {b}bits $1 1" "ZUNIONSTORE {b}union 1 {b}ranks" "ZPOPMIN {b}ranks" "XGROUP CREATE {b}stream g$1 0" \
+			"XREADGROUP GROUP g$1 worker COUNT 5 STREAMS {b}stream >" "SET {b}cart$1 cart$1 PX 100000" "CART CONFIRM cart$1 {b}cart$1 seat" "CART WAIT cart$1 5000" | cli >/dev/null
+	fi
 }
 
 # Fills the log until both groups have been saved.

@@ -135,7 +135,7 @@ func TestEachRowOfTheTableIsComplete(t *testing.T) {
 }
 
 func TestACommandThatTheLastReleaseLacksHasANewLevel(t *testing.T) {
-	const releasedLevel, releasedCommands = 10, 52 // they change only with a release
+	const releasedLevel, releasedCommands = 11, 142 // they change only with a release
 	count := 0
 	for _, c := range syntax.Commands {
 		if c.Level <= releasedLevel {

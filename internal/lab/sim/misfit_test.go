@@ -9,7 +9,9 @@ import (
 	"github.com/tallyhoe/verdict/internal/core/disk"
 	"github.com/tallyhoe/verdict/internal/core/host"
 	"github.com/tallyhoe/verdict/internal/core/kv"
+	"github.com/tallyhoe/verdict/internal/core/machine"
 	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
 func TestAnEntryThatDoesNotFitStopsOnlyItsReplica(t *testing.T) {
@@ -80,4 +82,52 @@ func TestADeposedLeaderDoesNotTakeALaterCommitForAnotherHistory(t *testing.T) {
 		})
 		s.moment()
 	})
+}
+
+// The replica's log is given an entry without its write, which stands for a bug that has made it skip that.
+func TestAReplicaWhoseStateDiffersStopsAndKeepsIt(t *testing.T) {
+	for name, replayed := range map[string]bool{"at the start": true, "when it hears of it": false} {
+		t.Run(name, func(t *testing.T) {
+			tellTimes(t, 3, 3, func(s *stage) {
+				s.replicasMayStop, s.level, s.snapshotEvery = true, cluster.DigestLevel, 1000
+				s.publish(1)
+				s.pass(timeout)
+				s.commit(s.leader)
+				if replayed {
+					s.commit(s.leader)
+					s.commit(s.leader)
+				}
+				s.pass(timeout)
+				s.a.crash(false)
+				s.a.copyDisk()
+				skipped := s.a.skipFirstWrite()
+
+				s.start(s.a)
+				s.commit(s.leader)
+				s.within(2*timeout, "the replica stops", func() bool { return s.a.process.stopped()[0] == host.OtherHistory })
+				s.within(timeout, "it saves its state", func() bool { return s.a.image[0].snapshot.Index >= skipped })
+				s.commit(s.a)
+				kept := s.a.image[0].snapshot.load(kv.Heap, 0).Get([]byte(key(0, "count")))
+				s.must(kept.Version < s.groups[0].state.Version(), "it is not given the group's state")
+
+				s.a.crash(false)
+				s.a.rollBack(s.a.copies[0])
+			})
+		})
+	}
+}
+
+func (n *node) skipFirstWrite() (index uint64) {
+	saved := &n.image[0]
+	saved.entries = slices.Clone(saved.entries)
+	for i, e := range saved.entries {
+		if entry := machine.Contents(e); len(entry) > 0 {
+			if header, writes := entry.Split(0, nil); len(writes) > 0 {
+				saved.entries[i] = &raftpb.Entry{Term: e.Term, Index: e.Index, Data: append(slices.Clone(header), writes[:machine.WriteOverhead-4]...)}
+				saved.entries[i].Data = append(saved.entries[i].Data, 0, 0, 0, 0)
+				return e.GetIndex()
+			}
+		}
+	}
+	panic("no entry has a write")
 }

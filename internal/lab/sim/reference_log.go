@@ -89,7 +89,7 @@ func (c *referenceLog) fingerprintOf(state *kv.State) fingerprint {
 // checkSnapshot compares a snapshot that has reached a disk with the state that its entry left.
 func (c *referenceLog) checkSnapshot(n *node, snap snapshot) {
 	truth, known := c.committed[snap.Index] // a recovery's is not known yet
-	if known && c.fingerprintOf(snap.load(kv.Heap, 0)) != truth.state {
+	if known && c.s.marks["state.differs"] == 0 && c.fingerprintOf(snap.load(kv.Heap, 0)) != truth.state {
 		c.s.fail("one-state", "%v stores a snapshot of group %d that is not the state at index %d", n, c.id, snap.Index)
 	}
 }
