@@ -264,6 +264,7 @@ func pipeAndHalfClose(t *testing.T, n *local.Node, count int) {
 }
 
 func TestPlainWritesBeforeAHalfCloseAreExecuted(t *testing.T) {
+	untimed(t)
 	t.Parallel()
 	for _, n := range startCluster(t, local.Config{Groups: 1}).Nodes() {
 		pipeAndHalfClose(t, n, 1)

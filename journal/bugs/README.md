@@ -640,3 +640,4 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [conn9-3. Subscribers stayed open and got nothing](conn9-3-subscribers-stayed-open-and-deaf.md)
 - [conn9-5. `PUBLISH` counted a subscriber that did not get the message](conn9-5-publish-counted-a-subscriber-too-early.md)
 - [outbox-1. One worker can get `refunded` while another still has `sold`](outbox-1-a-refund-overtakes-its-sale.md) **open**
+- [core9-3. With `id-lead` lowered, the proxy said `unknown` with no cut, and the write ran later](core9-3-the-proxy-ignored-id-lead.md)

@@ -70,9 +70,12 @@ func (b *Batch) sendAll(now time.Duration) {
 
 // mayBeAhead reports whether a single write has an ID that its group could find too new.
 func (b *Batch) mayBeAhead(now time.Duration) bool {
-	const lead = 30_000 // milliseconds: half of what a group allows
 	r := b.reqs[0]
-	return r.Kind == request.Write && !r.ID.IsZero() && r.ID.Time() > b.up.Dates.At(b.group, now)+lead
+	if r.Kind != request.Write || r.ID.IsZero() {
+		return false
+	}
+	lead := cmp.Or(b.up.IDLead(), outcome.MaxLead)
+	return r.ID.Time() > b.up.Dates.At(b.group, now)+lead.Milliseconds()/2
 }
 
 // sendUnlessAhead takes the answer to a question about such an ID. Unlike a write, that leaves no copy in a silent node.

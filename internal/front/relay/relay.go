@@ -35,6 +35,8 @@ type Upstream interface {
 	Groups() int
 	Level() cluster.Level
 	ElectionTimeout() time.Duration
+	// IDLead returns the setting id-lead, or 0.
+	IDLead() time.Duration
 	// Elected returns when g's latest leader became known.
 	Elected(g cluster.GroupID) time.Duration
 	// Unserved returns for how long g has served nothing, though it was asked.

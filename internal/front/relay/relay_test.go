@@ -41,10 +41,12 @@ type slowGroup struct {
 	now     time.Duration
 	misses  int
 	trouble outcome.Reason
+	lead    time.Duration
 }
 
 func (u *slowGroup) Now() time.Duration                   { return u.now }
 func (*slowGroup) CutOff(cluster.GroupID) bool            { return false }
+func (u *slowGroup) IDLead() time.Duration                { return u.lead }
 func (*slowGroup) Down(cluster.GroupID) bool              { return false }
 func (*slowGroup) Unserved(cluster.GroupID) time.Duration { return 0 }
 
@@ -145,6 +147,21 @@ func lone(n int) (reqs []*request.Request) {
 		reqs = append(reqs, &request.Request{Kind: request.Write, ID: outcome.NewID(1, 0, uint64(i)<<2), Since: 1, Write: w, Owner: nobody{}})
 	}
 	return reqs
+}
+
+// Sent as a write, it could wait in a frozen leader until it is valid, though its client was told that it is ahead.
+func TestAnIDThatMayBeAheadIsAskedAboutFirst(t *testing.T) {
+	for _, c := range []struct {
+		lead, ahead time.Duration
+		want        request.Kind
+	}{{0, 4 * time.Second, request.Write}, {0, time.Minute, request.Fate}, {time.Second, 4 * time.Second, request.Fate}, {time.Second, 0, request.Write}} {
+		u, reqs := new(steadyGroup), lone(1)
+		u.lead, reqs[0].ID = c.lead, outcome.NewID(knownDates{}.At(0, 0)+c.ahead.Milliseconds(), 0, 0)
+		(&Relay{Upstream: u, Dates: knownDates{}, Timeout: time.Second, Counts: new(Counts)}).Submit(reqs)
+		if sent, _ := u.next.Request(); sent.Kind != c.want {
+			t.Errorf("%+v: it is sent as %v", c, sent.Kind)
+		}
+	}
 }
 
 func TestRoundsThatAreServedUseUpNoTimeout(t *testing.T) {

@@ -48,6 +48,7 @@ func (p *proxy) Now() time.Duration                      { return p.gateway.s.no
 func (p *proxy) Groups() int                             { return len(p.contacts) }
 func (p *proxy) Level() cluster.Level                    { return p.door.p.n.clusterMap.CurrentLevel() }
 func (*proxy) ElectionTimeout() time.Duration            { return timeout }
+func (p *proxy) IDLead() time.Duration                   { return p.gateway.s.shared.IDLead }
 func (p *proxy) Elected(g cluster.GroupID) time.Duration { return p.gateway.libraries[g].elected }
 
 func (p *proxy) Unserved(g cluster.GroupID) time.Duration {

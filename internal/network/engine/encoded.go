@@ -85,6 +85,9 @@ func (c *Client) ElectionTimeout() time.Duration { return c.electionTimeout() }
 // Level returns the cluster's.
 func (c *Client) Level() cluster.Level { return c.lastMap.Load().CurrentLevel() }
 
+// IDLead returns the cluster's setting id-lead, or 0.
+func (c *Client) IDLead() time.Duration { return c.lastMap.Load().Settings.IDLead }
+
 // Elected returns when the client last heard of an election in g.
 func (c *Client) Elected(g cluster.GroupID) settle.Time {
 	return settle.Time(c.groups[g].elected.Load())
