@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -295,6 +296,28 @@ func TestAnArchiveDoesNotDisturbABackup(t *testing.T) {
 	h, counters := countersBackedUp(o, func(backup.Ask) { o.archive(t.TempDir()).catchUp() })
 	same(t, h.Apart, "")
 	same(t, counters, "11")
+}
+
+func TestTwoArchivesDoNotEndEachOthersCopies(t *testing.T) {
+	t.Parallel()
+	untimed(t)
+	o := operate(t, local.Config{Nodes: 1, Groups: 1})
+	c := dial(t, o.Node("n1").Addr)
+	for i := range 8 { // several pieces
+		c.store(fmt.Sprint(i), strings.Repeat("x", 512<<10))
+	}
+	meddled := false
+	_, err := backup.TakeBase(bounded(t), func(ctx context.Context, _, verb string, arg, reply any) error {
+		if req, ok := arg.(server.BackupRequest); ok && req.Piece == 1 {
+			meddled = true
+			for range 2 {
+				o.archive(t.TempDir()).catchUp()
+			}
+		}
+		return o.askFirst(ctx, verb, arg, reply)
+	}, io.Discard)
+	must(t, err)
+	same(t, meddled, true)
 }
 
 func TestAnArchiveOfASecureClusterNeedsAnAdmin(t *testing.T) {

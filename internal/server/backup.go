@@ -85,14 +85,19 @@ type backupSource struct {
 	store    *store.Store
 	frozen   *frozenGroups
 	exporter exporter
-	bases    exporter // of archives, which begin one at any time
+	bases    baseExporters
 	cutWatch cutWatch
 }
 
 func (b *backupSource) backup(ctx context.Context, req BackupRequest) (p Piece, err error) {
 	x := &b.exporter
 	if req.Base {
-		x = &b.bases
+		x = b.bases.of(req)
+		defer func() {
+			if err != nil || p.Last {
+				b.bases.free(req)
+			}
+		}()
 	}
 	x.mu.Lock()
 	defer x.mu.Unlock()

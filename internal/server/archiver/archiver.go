@@ -34,6 +34,7 @@ var errTaken = errors.New("another archiver is writing this archive")
 var errLost = errors.New("the archive has lost a file")
 
 // standbyCuts is for how many of its intervals an archive must stand still before a second archiver takes over.
+// It also allows for the time that its own last segment took, or two archivers on a slow store would end each other's bases.
 const standbyCuts = 3
 
 // pace is how often the nodes are surveyed, whatever the time between cuts. Each survey renews their holds on their logs, and finds the gaps.
@@ -83,7 +84,7 @@ func Run(ctx context.Context, cfg Config) error {
 		default:
 			return err
 		}
-		end, failure := standBy(ctx, cfg)
+		end, failure := standBy(ctx, cfg, standbyCuts*cfg.Every+2*min(s.writing, patience))
 		if failure != nil {
 			return failure
 		}
@@ -105,13 +106,13 @@ func lastSegment(ctx context.Context, store Store) (*segment, error) {
 	return readSegment(ctx, store, c.last())
 }
 
-// standBy returns the last segment, once no other has followed it for a while. It returns nil if there is none, or ctx ends first.
-func standBy(ctx context.Context, cfg Config) (*segment, error) {
+// standBy returns the last segment, once no other has followed it for so long. It returns nil if there is none, or ctx ends first.
+func standBy(ctx context.Context, cfg Config, quiet time.Duration) (*segment, error) {
 	failures := trouble{Logger: cfg.Logger, what: "reading the archive"}
 	for ; ctx.Err() == nil; sleep.For(ctx, cfg.pace()) {
 		last, err := lastSegment(ctx, cfg.Store)
 		if err == nil && last != nil {
-			last, err = readSegment(ctx, cfg.Store, awaitEnd(ctx, cfg, last.Number))
+			last, err = readSegment(ctx, cfg.Store, awaitEnd(ctx, cfg.Store, last.Number, quiet))
 		}
 		if err == nil {
 			return last, nil
@@ -124,9 +125,9 @@ func standBy(ctx context.Context, cfg Config) (*segment, error) {
 }
 
 // awaitEnd follows the segments after n until they stop, without listing the whole store.
-func awaitEnd(ctx context.Context, cfg Config, n uint64) uint64 {
-	for sleep.For(ctx, standbyCuts*cfg.Every) && exists(ctx, cfg.Store, n+1) {
-		for exists(ctx, cfg.Store, n+1) {
+func awaitEnd(ctx context.Context, store Store, n uint64, quiet time.Duration) uint64 {
+	for sleep.For(ctx, quiet) && exists(ctx, store, n+1) {
+		for exists(ctx, store, n+1) {
 			n++
 		}
 	}

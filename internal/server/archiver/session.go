@@ -44,9 +44,10 @@ type session struct {
 	offered  chan struct{} // is closed and replaced at each cut that is found
 	giveUp   func()        // ends the base that is being taken, if gaps have spoilt it
 
-	storedCut time.Time // when the last cut was stored, or else the session began
-	owns      bool      // it has stored a segment
-	stuck     bool      // its last attempt at that has failed
+	writing   time.Duration // what the last segment took to store, or to find taken; only its task touches that
+	storedCut time.Time     // when the last cut was stored, or else the session began
+	owns      bool          // it has stored a segment
+	stuck     bool          // its last attempt at that has failed
 }
 
 func newSession(cfg Config, nodes *nodes, last *segment) *session {

@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/server"
 )
 
@@ -103,6 +104,33 @@ func TestASlowStoreGetsCuts(t *testing.T) {
 			r.Errorf("%d cuts are stored", len(r.cuts))
 		}
 	})
+}
+
+func TestTwoArchiversOnASlowStoreFinishABase(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.copyTime = 20 * time.Second
+		r.bucket.suffer(func(req *http.Request) mishap {
+			if req.Method == http.MethodPut {
+				return answersSlowly
+			}
+			return served
+		})
+		r.start()
+		first := r.stop
+		r.stop = nil
+		time.Sleep(time.Second)
+		r.start()
+		time.Sleep(4 * time.Minute)
+		must(r, errors.Join(first(), r.stop()))
+		contains(r.T, fmt.Sprint(strings.Count(r.log.String(), "standing by"), " stood by, cuts: ", len(r.cuts) > 0), "1 stood by, cuts: true")
+	})
+}
+
+func TestAStandbyFindsNodesThatHaveAllMoved(t *testing.T) {
+	n := newNodes(nil, server.Status{Nodes: []server.NodeStatus{{Node: cluster.Node{ID: 1, Addr: "old"}}}})
+	n.hear([]string{"new"})
+	n.chooseAnother()
+	contains(t, n.chosen, "new")
 }
 
 func TestAnArchiverEndsOnlyOnARefusalThatLasts(t *testing.T) {

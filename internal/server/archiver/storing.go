@@ -31,7 +31,10 @@ func (s *session) storeSegments(ctx context.Context) error {
 			return err
 		}
 		next.runs = nil
-		if err := w.write(ctx, next.Number, file); err != nil {
+		began := time.Now()
+		err = w.write(ctx, next.Number, file)
+		s.writing = time.Since(began)
+		if err != nil {
 			return err
 		}
 		if first {
