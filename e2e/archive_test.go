@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,6 +18,7 @@ import (
 
 	"github.com/tallyhoe/verdict/client"
 	"github.com/tallyhoe/verdict/internal/core/archive"
+	"github.com/tallyhoe/verdict/internal/core/message"
 	"github.com/tallyhoe/verdict/internal/lab/chaos"
 	"github.com/tallyhoe/verdict/internal/lab/check"
 	"github.com/tallyhoe/verdict/internal/lab/local"
@@ -187,7 +189,17 @@ func TestAnArchiveTakesANewBaseWhenEntriesAreGone(t *testing.T) {
 	for i := range 40 { // several times the log's budget
 		c.store("seat", fmt.Sprint(i, large))
 	}
+	end := message.EntryID{Index: math.MaxUint64} // so that this survey holds nothing
+	var middle server.ArchiveFindings
+	name := o.status().Cluster
+	must(t, o.askFirst(bounded(t), "archive-cut", server.ArchiveSurvey{Cluster: name, Survey: archive.Survey{Stored: archive.Tails{0: end, 1: end}}}, &middle))
 	c.store("seat", "ann")
+	held := middle.Holdings[slices.IndexFunc(middle.Holdings, func(h archive.Holding) bool { return h.Group == o.GroupOf("seat") })]
+	eventually(t, "the log is trimmed", func() bool {
+		var got server.ArchiveRuns
+		must(t, o.askFirst(bounded(t), "archive-read", server.ArchiveRead{Cluster: name, Node: held.Node, After: archive.Tails{held.Group: held.Applied}}, &got))
+		return len(got.Runs) == 0
+	})
 	a = o.archive(dir)
 	a.catchUp()
 	a.kill()

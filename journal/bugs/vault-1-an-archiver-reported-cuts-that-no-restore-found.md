@@ -13,6 +13,6 @@
 That is one more request for each segment. The listing that pruning makes also shows whether the base and every segment since are there.
 After either find, the archiver goes on from the archive's true end, with a new base.
 
-**Left.** Files that are removed from the middle are missed for up to a hundredth of `--keep`, and damage is found only by `--verify`.
+**Left.** Files that are removed from the middle were missed for up to a hundredth of `--keep`, until [suspect-5](suspect-5-a-restore-fell-short-in-silence.md). Damage is found only by `--verify`.
 
 **Tests.** TestAnArchiverThatWasAwayDoesNotWriteUnderPrunedNames, TestAnArchiveThatHasLostFilesGetsANewBase.

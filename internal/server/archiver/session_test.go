@@ -5,6 +5,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"io"
 	"maps"
 	"math/rand/v2"
 	"net/http"
@@ -91,6 +92,23 @@ func TestAFailedDownloadIsResumedAndNeverCalledDamage(t *testing.T) {
 			_, err := Check(r.Context(), r.Store)
 			contains(r.T, err, "says nothing of the file")
 		}
+	})
+}
+
+func TestAHangUpOfANodeDoesNotPassForTheEndOfABase(t *testing.T) {
+	simulate(t, func(r *rig) {
+		statuses := 0
+		r.Ask = func(ctx context.Context, addr, verb string, arg, reply any) error {
+			if verb == "status" {
+				statuses++
+				if statuses == 2 { // the first base's
+					return io.EOF
+				}
+			}
+			return r.ask(ctx, addr, verb, arg, reply)
+		}
+		r.start()
+		r.expectFresh(5 * time.Second)
 	})
 }
 
