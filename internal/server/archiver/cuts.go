@@ -140,7 +140,7 @@ func (s *session) tryCut(ctx context.Context) (found server.ArchiveFindings, _ e
 // learn takes what is news of the cluster's map.
 func (s *session) learn(found server.ArchiveFindings) {
 	s.level = max(s.level, found.Level)
-	if found.Settings.Version > s.settings.Version {
+	if found.Settings.Version >= s.settings.Version { // an earlier release stores a version without the settings that it does not know
 		s.settings = found.Settings
 	}
 	if found.Version > s.version {

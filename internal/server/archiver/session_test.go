@@ -297,6 +297,12 @@ func TestARestoreHasTheLayoutOfItsCut(t *testing.T) {
 	})
 }
 
+func TestASettingThatAnOldArchiverDroppedComesBack(t *testing.T) {
+	s := &session{settings: cluster.Settings{Version: 2}}
+	s.learn(server.ArchiveFindings{Settings: cluster.Settings{Version: 2, IDLead: time.Second}})
+	contains(t, s.settings.IDLead, "1s")
+}
+
 func TestAnArchiveWithoutCutsSaysSo(t *testing.T) {
 	simulate(t, func(r *rig) {
 		r.leadless = true
