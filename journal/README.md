@@ -342,3 +342,4 @@ Models wrote and checked all of it. An entry describes the code of its time, and
 - [431. Tests of hang-ups, on a scripted socket](431-tests-of-hang-ups-on-a-scripted-socket.md)
 - [432. One rule for a refused copy](432-one-rule-for-a-refused-copy.md)
 - [460. Carts wait by group](460-carts-wait-by-group.md)
+- [450. An archive that says when it fails](450-an-archive-that-says-when-it-fails.md)

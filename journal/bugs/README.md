@@ -641,3 +641,20 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [conn9-5. `PUBLISH` counted a subscriber that did not get the message](conn9-5-publish-counted-a-subscriber-too-early.md)
 - [outbox-1. One worker can get `refunded` while another still has `sold`](outbox-1-a-refund-overtakes-its-sale.md) **open**
 - [core9-3. With `id-lead` lowered, the proxy said `unknown` with no cut, and the write ran later](core9-3-the-proxy-ignored-id-lead.md)
+- [ops-4. Bursts of writes left an archive without cuts](ops-4-bursts-left-an-archive-without-cuts.md)
+- [ops-3. With `--every` above five minutes, there was no second cut](ops-3-a-long-interval-gave-one-cut.md)
+- [suspect-12. An archiver's fast clock pruned the history](suspect-12-a-fast-clock-pruned-the-history.md)
+- [suspect-13. With an archiver's slow clock, `--until` restored the mistake](suspect-13-a-slow-clock-restored-the-mistake.md)
+- [suspect-5. A restore far short of its time exited with 0](suspect-5-a-restore-fell-short-in-silence.md)
+- [suspect-6. A backup's file was restored beside its serving cluster](suspect-6-a-backup-was-restored-beside-its-cluster.md)
+- [ops-6. Other keys hid the old cluster from a restore](ops-6-other-keys-hid-the-old-cluster.md)
+- [ops-1. A restore had an old number of replicas, and an old zone](ops-1-a-restore-had-an-old-layout.md)
+- [field-2. A dropped download was called damage](field-2-a-dropped-download-was-called-damage.md)
+- [field-5. A doubled slash caused endless copies, and cuts that could not be found](field-5-a-doubled-slash-caused-endless-copies.md)
+- [field-1. One stalled connection stopped an archive, in silence](field-1-a-stalled-connection-stopped-an-archive.md)
+- [ops-2. An archiver that started on a full volume never pruned](ops-2-a-full-volume-was-never-pruned.md)
+- [field-3. A bucket with Object Lock took no upload, and the archiver ran on](field-3-a-locked-bucket-took-no-upload.md)
+- [shop-4. An archiver whose user was no admin ran on](shop-4-an-archiver-without-the-role-ran-on.md)
+- [vault-2. `--verify` called a pruned base missing](vault-2-verify-called-a-pruned-base-missing.md)
+- [vault-3. Archivers ended each other's copies](vault-3-archivers-ended-each-others-copies.md)
+- [ops9-6. An old archiver dropped `id-lead` for good](ops9-6-an-old-archiver-dropped-a-setting.md)
