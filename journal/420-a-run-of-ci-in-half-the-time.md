@@ -19,7 +19,7 @@ The last column is computed from the jobs' times, and adds up to 25 minutes. We 
 - **The planted bugs and the seeds fill idle time,** on all cores, beside the other jobs without a clock.
 - **Tests on real clocks use all cores,** still with nothing heavy beside them, and each with the cores that it had. They keep about 11 of 32 busy.
   [384](384-real-clocks-apart-from-heavy-jobs.md) gave them half, in the hope that a host withholds less from a machine that asks for less. It did not measure that, and [failures by chance went on](418-fresh-seeds-and-the-last-runs-of-ci.md). The risk is that twice as many clusters sync to one disk.
-- **A job that hangs gets `SIGQUIT`,** so that Go programs print their stacks. That is after six minutes, or four times its line in `.ci/times`, and eight times later below 16 cores. A seed that has run for three minutes prints its number.
+- **A job that hangs gets `SIGQUIT`,** so that Go programs print their stacks. That is after six minutes, or four times its line in `.ci/times`, and later below 16 cores. A seed that has run for three minutes prints its number.
 - **A failure is printed at once,** and again at the end.
 - **A skip fails its job,** unless `.ci/skips` has its reason.
 - A machine with under eight cores still passes without six steps, since two cores would need hours for them. Its last line now says that the run was not whole.

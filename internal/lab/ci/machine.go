@@ -84,10 +84,13 @@ func (m *machine) split(jobs []*job) (first, rest []*job) {
 // limit returns how long j may run. It is there to end a job that hangs, so it is far longer than the job should take.
 func (m *machine) limit(j *job) time.Duration {
 	limit := max(m.leastLimit, 4*time.Duration(m.known[j.id()])*time.Second)
-	if m.small() {
-		return 8 * limit
+	switch {
+	case !m.small():
+		return limit
+	case j.clockless || j.filler: // it gets only idle time
+		return 12 * limit
 	}
-	return limit
+	return 2 * limit
 }
 
 // runAll runs each job once on so many cores, and calls done with its result. Whenever cores are free, the first job that fits starts.
