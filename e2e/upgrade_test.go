@@ -23,7 +23,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
-var upgradeFrom = flag.String("upgrade-from", "", "the absolute path of a verdict command that was built from 1b9dac7c")
+var upgradeFrom = flag.String("upgrade-from", "", "the absolute path of a verdict command that was built from 1b9dac7c or b01ab46a")
 
 // buildWithLevels builds today's source as a release that supports other levels.
 func buildWithLevels(name string, oldest, newest cluster.Level) (string, error) {

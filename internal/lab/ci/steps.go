@@ -21,7 +21,7 @@ var phases = []phase{
 		{"proofs", script(job{claim: wideLane, clockless: true}, "proof/run")},
 		{"fuzz", fuzzers},
 		{"compare", script(job{claim: lane, dir: "compare"}, goTest+" ./...")},
-		{"upgrades", script(job{claim: lane, online: true}, ".ci/upgrades")},
+		{"upgrades", upgrades},
 		{"release", script(job{claim: lane, online: true}, ".ci/release")},
 	}},
 	{title: "the large tests", quiet: true, steps: []step{
@@ -94,6 +94,13 @@ func (p phase) jobs(built string, chosen []string) (all []*job, err error) {
 func script(j job, command string) func(string) ([]*job, error) {
 	j.name, j.argv = strings.TrimPrefix(command, goTest+" "), strings.Fields(command)
 	return func(string) ([]*job, error) { return []*job{&j}, nil }
+}
+
+func upgrades(string) (jobs []*job, err error) {
+	for _, release := range []string{"d6876b1", "1b9dac7c", "b01ab46a"} {
+		jobs = append(jobs, &job{name: release, argv: []string{".ci/upgrades", release}, claim: lane, online: true})
+	}
+	return jobs, nil
 }
 
 // builds returns the jobs that compile all tests, and put the programs for e2e in the folder built.
