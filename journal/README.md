@@ -343,3 +343,5 @@ Models wrote and checked all of it. An entry describes the code of its time, and
 - [432. One rule for a refused copy](432-one-rule-for-a-refused-copy.md)
 - [460. Carts wait by group](460-carts-wait-by-group.md)
 - [450. An archive that says when it fails](450-an-archive-that-says-when-it-fails.md)
+- [419. One log gives one state](419-one-log-gives-one-state.md)
+- [418b. The recovered work, and level 12](418b-the-recovered-work-and-level-12.md)

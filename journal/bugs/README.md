@@ -658,3 +658,9 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [vault-2. `--verify` called a pruned base missing](vault-2-verify-called-a-pruned-base-missing.md)
 - [vault-3. Archivers ended each other's copies](vault-3-archivers-ended-each-others-copies.md)
 - [ops9-6. An old archiver dropped `id-lead` for good](ops9-6-an-old-archiver-dropped-a-setting.md)
+- [types-1. Replicas charged a range differently, and lost or doubled writes](types-1-replicas-charged-a-range-differently.md)
+- [twins-1. Scripts' limits and draws differed between replicas](twins-1-scripts-differed-between-replicas.md)
+- [ops-5. An archive's replay lacked sales, or panicked](ops-5-a-replay-differed-in-silence.md)
+- [types-2. `ZSCAN` missed members when its key was stored over](types-2-zscan-missed-members.md)
+- [dsync-1. A paired write could leave its file's new size unsynced](dsync-1-a-new-size-was-not-synced.md)
+- [core9-1. Later changes applied to entries of level 11](core9-1-later-changes-applied-to-level-11.md)

@@ -340,3 +340,14 @@ func TestOnlyAReplicaBehindAnAmbiguousEntryPassesOverAnEffectThatDoesNotFit(t *t
 		}
 	}
 }
+
+func TestAnEntryOfLevel11DoesWhatItsReleaseDid(t *testing.T) {
+	for _, level := range []cluster.Level{cluster.CollectionLevel, cluster.NewestLevel} {
+		s, old := newSolo(level), level == cluster.CollectionLevel
+		packs := !s.whole(parsed("eval", "return cmsgpack.pack(1)", "1", "{t}a")).Failed()
+		takesID := !s.whole(parsed("xadd", "{carts:0}:outbox", "9223372036854775808-1", "a", "b")).Failed()
+		if packs == old || takesID != old {
+			t.Errorf("level %d: it has cmsgpack: %v; an outbox takes a large ID: %v", level, packs, takesID)
+		}
+	}
+}
