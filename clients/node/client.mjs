@@ -56,13 +56,15 @@ export class Verdict {
    */
   async write(command, { id, since } = {}) {
     const deadline = this.#proxy.deadline(), write = resendable(command), hasSince = /^since$/i.test(String(write[0]));
-    const key = keyOf(write);
+    const key = keyOf(write), wasOpen = !this.#proxy.closed;
     let known;
     try {
       known = hasSince ? 0 : since || this.#terms.of(key) || await this.#terms.locate(key, deadline);
+      if (wasOpen && this.#proxy.closed) throw new Unavailable("the client is closed"); // a call that has begun gets an outcome
     } catch (e) {
       if (!(e instanceof Unavailable)) throw e;
-      return id ? { status: "unknown", id, won: null, reason: e.message, since: 0 } : { status: "not-applied", id: newId(), won: false, reason: "not-ready" };
+      if (id || this.#proxy.closed) return { status: "unknown", id: id || newId(), won: null, reason: e.message, since: 0 };
+      return { status: "not-applied", id: newId(), won: false, reason: "not-ready" };
     }
     for (;;) {
       // Resends have SINCE, so that none runs anew after a restore. A first attempt needs none, and the proxy bundles those without.

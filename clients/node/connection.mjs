@@ -56,6 +56,10 @@ export class Connections {
     this.#connections.forEach((connection) => connection.disconnect());
   }
 
+  get closed() {
+    return this.#closed;
+  }
+
   /** Returns until when a call that begins now is tried. */
   deadline() {
     return performance.now() + this.#timeoutMs;

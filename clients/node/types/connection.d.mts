@@ -21,6 +21,7 @@ export class Connections {
     /** @param {string} url @param {number} timeoutMs @param {object} options */
     constructor(url: string, timeoutMs: number, options: object);
     close(): void;
+    get closed(): boolean;
     /** Returns until when a call that begins now is tried. */
     deadline(): number;
     /** @param {string} name @param {(string | number)[]} args @returns {Promise<any>} */
