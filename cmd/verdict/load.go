@@ -75,6 +75,9 @@ func runLoad(cmd *cobra.Command, l *bulk.Load, asJSON bool) error {
 	if err != nil && n == (bulk.Counts{}) {
 		return err
 	}
+	if n.Carts > 0 {
+		fmt.Fprintf(notes, "%d parts of carts are taken back; run 'verdict repair-carts' before the sale opens\n", n.Carts)
+	}
 	text := fmt.Sprintf("%d keys written, %d there already and kept", n.Written, n.Kept)
 	if n.Earlier > 0 {
 		text += fmt.Sprintf(", %d done by an earlier run that was unfinished", n.Earlier)

@@ -54,7 +54,7 @@ func Find(ctx context.Context, c *client.Client, pattern string, progress func(k
 // Delete removes the keys, and returns how many were still there.
 func Delete(ctx context.Context, c *client.Client, all []string, pace Pace, progress func(deleted int)) (int, error) {
 	var deleted atomic.Int64
-	for keys := range slices.Chunk(all, windowCost) {
+	for keys := range slices.Chunk(marksLast(all), windowCost) {
 		if err := pace.wait(ctx, len(keys)); err != nil {
 			return int(deleted.Load()), err
 		}

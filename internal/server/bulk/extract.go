@@ -38,33 +38,33 @@ type line struct {
 	Value  any    `json:"value"`
 	TTL    string `json:"ttl,omitempty"`
 	Base64 bool   `json:"base64,omitempty"`
+
+	Restores []string `json:"restores"` // on every line, since a file may be cut down to some
 }
 
-// Add writes the keys of one group, in their order but pools first, each with the time that it had left.
+// hasTag reports whether one of the patterns matches a key's tag.
+func hasTag(key []byte, patterns []string) bool {
+	tag, _ := cluster.Tag(key)
+	return slices.ContainsFunc(patterns, func(pattern string) bool { return pattern == string(tag) || syntax.Match([]byte(pattern), tag) })
+}
+
+// Add writes the keys of one group, each with the time that it had left.
 func (x *Extract) Add(state *kv.State) error {
 	var keys []string
 	for key := range state.Names {
-		tag, _ := cluster.Tag(key)
-		if slices.ContainsFunc(x.Tags, func(pattern string) bool { return pattern == string(tag) || syntax.Match([]byte(pattern), tag) }) {
+		if hasTag(key, x.Tags) {
 			keys = append(keys, string(key))
 		}
 	}
 	slices.Sort(keys)
-	var pools, others []string
-	for _, key := range keys { // a cart is refunded only to a pool that is older than its mark
-		if state.Get([]byte(key)).Type == effect.Pool {
-			pools = append(pools, key)
-		} else {
-			others = append(others, key)
-		}
-	}
 	out := json.NewEncoder(x.Out)
 	out.SetEscapeHTML(false)
-	for _, key := range append(pools, others...) {
+	for _, key := range marksLast(keys) {
 		l, err := x.lineOf(state, key)
 		if err != nil {
 			return fmt.Errorf("%q: %w", key, err)
 		}
+		l.Restores = x.Tags
 		if err := out.Encode(l); err != nil {
 			return err
 		}

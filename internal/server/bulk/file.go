@@ -26,7 +26,8 @@ type File struct {
 	// Bookmark is the key that says how far its load has come. It is named after the records, however they were saved.
 	Bookmark string
 
-	in io.ReadSeeker
+	in   io.ReadSeeker
+	tags []string // the patterns of those that it restores, if it is an [Extract]
 }
 
 // headBytes is where the format shows: the first object, or a header below any title.
@@ -91,6 +92,11 @@ func Check(ctx context.Context, in io.ReadSeeker) (*File, error) {
 		}
 		if err := r.check(); err != nil {
 			return nil, onLine(r.line, err)
+		}
+		for _, tag := range r.tags {
+			if !slices.Contains(f.tags, tag) {
+				f.tags = append(f.tags, tag)
+			}
 		}
 		fmt.Fprintf(sum, "%q %d %q\n", r.key, r.ttl, r.steps)
 		places = append(places, place{maphash.String(seed, r.key), r.line})

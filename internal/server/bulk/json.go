@@ -27,7 +27,7 @@ func readJSON(text *bufio.Reader, note func(string), visit func(*record) bool) e
 		if content = bytes.TrimSpace(bytes.TrimPrefix(content, []byte("\ufeff"))); len(content) > 0 {
 			o, err := parseObject(content)
 			for name := range o.members {
-				if name != "base64" && !slices.Contains(names, name) && !leftOut[name] {
+				if name != "base64" && name != "restores" && !slices.Contains(names, name) && !leftOut[name] {
 					leftOut[name], err = true, cmp.Or(err, leaveOut(name, note))
 				}
 			}
@@ -164,6 +164,15 @@ func (o *object) record() *record {
 		}
 	default:
 		o.fail("the type is %q; give string, pool, hash, list, set, zset or stream", kind)
+	}
+	if v := o.members["restores"]; v != nil {
+		patterns, ok := v.([]any)
+		if !ok {
+			o.fail("restores must be an array of tags")
+		}
+		for _, pattern := range patterns {
+			r.tags = append(r.tags, o.word("a tag", pattern))
+		}
 	}
 	o.err = cmp.Or(o.err, r.setTTL(o.optional("ttl")))
 	return r

@@ -36,6 +36,7 @@ type Load struct {
 	Counts Counts
 
 	mark bookmark
+	undo *undo
 }
 
 // Counts are numbers of keys.
@@ -45,10 +46,12 @@ type Counts struct {
 	Earlier int `json:"earlier"` // an earlier run has dealt with them
 	Gone    int `json:"gone"`    // of those earlier: deleted, emptied or expired since
 	Unsure  int `json:"unsure"`  // of those kept: an earlier run may or may not have replaced them
+
+	Carts int `json:"cart_parts,omitempty"` // not keys, but parts of carts that are taken back to the file's time
 }
 
 // Run returns nil once every key of the file has been dealt with. When ctx ends, it finishes the writes that it has begun.
-func (l *Load) Run(ctx context.Context) error {
+func (l *Load) Run(ctx context.Context) (err error) {
 	if err := l.mark.read(ctx, l.To, l.File.Bookmark); err != nil {
 		return err
 	}
@@ -59,8 +62,18 @@ func (l *Load) Run(ctx context.Context) error {
 	if l.mark.Finished.IsZero() && l.mark.Keeps && l.Replace {
 		return errors.New("a load of these keys without --replace is unfinished; finish that, and then run it with --again --replace")
 	}
+	if !l.mark.Finished.IsZero() {
+		l.mark.place = place{}
+	}
+	if l.undo, err = l.beginUndo(ctx); err != nil {
+		return err
+	}
+	l.Counts.Carts = len(l.undo.awaited)
 	if err := l.writeAll(ctx); err != nil {
 		return fmt.Errorf("the load is unfinished, and goes on if it is run again: %w", err)
+	}
+	if err := l.undo.failure(); err != nil {
+		return fmt.Errorf("the load is finished, but %w", err)
 	}
 	if n := l.Counts.Earlier; n > 0 && l.Counts.Gone == n {
 		return fmt.Errorf("the load is finished, but all %d keys of its earlier run are gone; if they were deleted, and not sold, add --again to bring them back", n)
@@ -72,13 +85,23 @@ func (l *Load) Run(ctx context.Context) error {
 }
 
 func (l *Load) writeAll(ctx context.Context) error {
-	if !l.mark.Finished.IsZero() {
-		l.mark.place = place{}
-	}
 	l.mark.Keeps = !l.Replace
 	var w window
 	var earlier []string
 	resumed, seen, cost := len(l.mark.States), 0, 0
+	flush := func() error {
+		if resumed > 0 {
+			if err := l.resume(ctx, w); err != nil {
+				return err
+			}
+		}
+		if err := l.write(ctx, w); err != nil {
+			return err
+		}
+		l.mark.place = place{From: l.mark.From + len(w), Keeps: !l.Replace}
+		w, resumed, cost = nil, 0, 0
+		return nil
+	}
 	l.Counts.Earlier = l.mark.From
 	for r, err := range l.File.records(func(string) {}) {
 		if err != nil {
@@ -93,20 +116,18 @@ func (l *Load) writeAll(ctx context.Context) error {
 			}
 			continue
 		}
+		if resumed == 0 && len(w) > 0 && isMark(r.key) && !isMark(w[len(w)-1].key) { // a window's writes have no order
+			if err := flush(); err != nil {
+				return err
+			}
+		}
 		w, cost = append(w, &entry{record: r, state: open}), cost+r.size().cost()
 		if len(w) < resumed || resumed == 0 && cost < windowCost && seen < l.File.Keys {
 			continue
 		}
-		if resumed > 0 {
-			if err := l.resume(ctx, w); err != nil {
-				return err
-			}
-		}
-		if err := l.write(ctx, w); err != nil {
+		if err := flush(); err != nil {
 			return err
 		}
-		l.mark.place = place{From: seen, Keeps: !l.Replace}
-		w, resumed, cost = nil, 0, 0
 	}
 	if seen != l.File.Keys {
 		return errors.New("the file has changed meanwhile")
@@ -167,6 +188,11 @@ func (l *Load) countGone(ctx context.Context, keys []string) error {
 
 // write returns nil once all of w is done.
 func (l *Load) write(ctx context.Context, w window) error {
+	for _, e := range w.left() {
+		if l.undo.leavesOut(e.record) {
+			l.finish(e, false)
+		}
+	}
 	for len(w.left()) > 0 {
 		if err := l.prepare(ctx, w); err != nil {
 			return l.stop(ctx, w, err)
@@ -272,6 +298,7 @@ func (l *Load) finish(e *entry, written bool) {
 	} else {
 		l.Counts.Kept++
 		l.Kept(e.key)
+		l.undo.noteKept(e.key)
 		if l.Replace {
 			l.Counts.Unsure++
 		}

@@ -19,6 +19,15 @@ type record struct {
 	key   string
 	steps []step // that make the key, if it is absent
 	ttl   time.Duration
+	tags  []string // of the [Extract] that has written it, if one has
+}
+
+// text returns the value of a string, or "" for any other key.
+func (r *record) text() string {
+	if len(r.steps) == 1 && r.steps[0].name == "SET" {
+		return r.steps[0].args[0]
+	}
+	return ""
 }
 
 // A step is a command without its key. Its name may end with a subcommand.

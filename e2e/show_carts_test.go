@@ -1,0 +1,103 @@
+package e2e
+
+import (
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/tallyhoe/verdict/internal/lab/local"
+	"github.com/tallyhoe/verdict/internal/model/cart"
+)
+
+// A boxOffice has a show in which ann had bought a seat and four units of ten when the backup was taken.
+type boxOffice struct {
+	operator
+	c       *conn
+	extract string
+}
+
+func newBoxOffice(t *testing.T) *boxOffice {
+	t.Parallel()
+	untimed(t)
+	b := &boxOffice{operator: operate(t, local.Config{Nodes: 1, Groups: 2})}
+	b.c = dial(t, b.Addrs()[0])
+	b.c.served("POOLLIMIT", "{gig:1}:floor", 10)
+	b.buy("ann", "{gig:1}:A1", 4)
+	file := filepath.Join(t.TempDir(), "backup")
+	b.run("backup", file)
+	b.extract = saved(t, string(b.run("restore", file, "--tag", "gig:*")))
+	return b
+}
+
+func (b *boxOffice) buy(name, seat string, units int) {
+	b.c.served("SET", seat, name, "PX", 3600000)
+	confirm := []any{"CART", "CONFIRM", name, seat, "seat"}
+	if units > 0 {
+		b.c.served("RESERVE", "{gig:1}:floor", name, units, "PX", 3600000)
+		confirm = append(confirm, "{gig:1}:floor", units)
+	}
+	b.c.served(confirm...)
+	b.awaitRecord(name, "sold")
+}
+
+func (b *boxOffice) refund(name string) {
+	b.c.served("CART", "REFUND", name)
+	b.awaitRecord(name, "refunded")
+}
+
+func (b *boxOffice) awaitRecord(name, state string) {
+	eventually(b.t, name+" is "+state, func() bool {
+		return strings.HasPrefix(fmt.Sprint(b.c.served("GET", cart.ListOf(name).Record(name))), state+" ")
+	})
+}
+
+func (b *boxOffice) expectSold(seat any, units int64) {
+	b.t.Helper()
+	same(b.t, b.c.served("GET", "{gig:1}:A1"), seat)
+	same(b.t, b.c.served("POOL", "{gig:1}:floor").([]any)[1], any(units))
+}
+
+func TestAnUndoNamesTheCartsWhoseSalesItTakesBack(t *testing.T) {
+	b := newBoxOffice(t)
+	b.buy("bob", "{gig:1}:A2", 2)
+	b.buy("cy", "{gig:2}:A1", 0) // in a tag of which the backup has no key
+	b.run("delete", "--match", "{gig:*", "--yes")
+	b.load(b.extract)
+	b.refuses("2 of the carts may be half sold", "repair-carts")
+	for name, want := range map[string]string{"ann": "sold", "bob": "TORN", "cy": "TORN"} {
+		same(t, strings.Fields(fmt.Sprint(b.c.served("CART", "WAIT", name, 0)))[0], want)
+	}
+}
+
+func TestARefundWhileAShowIsDeletedOutlastsTheUndo(t *testing.T) {
+	b := newBoxOffice(t)
+	b.run("delete", "--match", "{gig:*", "--yes")
+	b.refund("ann")
+	b.load(b.extract)
+	b.run("repair-carts")
+	b.expectSold(nil, 0)
+}
+
+func TestAnUndoRefundsNoCartTwice(t *testing.T) {
+	b := newBoxOffice(t)
+	b.buy("bob", "{gig:1}:A2", 6)
+	b.refund("ann")
+	b.load(b.extract) // the tag has lost nothing
+	b.run("repair-carts")
+	b.expectSold(nil, 6)
+
+	b.c.served("DEL", "{gig:1}/cart:ann", "{gig:1}:A2")
+	b.refuses("do not make them whole: ann bob.", "load", b.extract, "--again")
+	b.run("repair-carts")
+	b.expectSold(nil, 6)
+}
+
+func TestACartIsRefundedToAPoolThatAnUndoHasBroughtBack(t *testing.T) {
+	b := newBoxOffice(t)
+	b.c.served("DEL", "{gig:1}:floor")
+	b.load(b.extract)
+	b.expectSold("sold:ann", 4)
+	b.refund("ann")
+	b.expectSold(nil, 0)
+}
