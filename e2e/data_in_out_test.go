@@ -82,7 +82,7 @@ func TestImportFromRedis(t *testing.T) {
 
 	run := func(want string, flags ...string) {
 		t.Helper()
-		out, said, err := pipeThrough(t, nil, append([]string{"import", "redis://" + source, "--addr", o.Node("n2").Addr}, flags...)...)
+		out, said, err := pipeThrough(t, nil, append([]string{"import", hasRoom, "redis://" + source, "--addr", o.Node("n2").Addr}, flags...)...)
 		for _, line := range []string{want, `"cart": a member is over 1 MiB`, `"too large": its value is over 1 MiB`, "the key is over 1 KiB"} {
 			if err == nil || !bytes.Contains(out, []byte(line)) {
 				t.Fatalf("import ended with %v, and did not say %q: %s%s", err, line, out, said)

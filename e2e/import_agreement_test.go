@@ -22,6 +22,9 @@ type importRig struct {
 	source, target *conn
 }
 
+// An import needs one of these flags.
+const hasRoom, longAgo = "--redis-has-room", "--last-write=2020-01-01T00:00:00Z"
+
 // withEachRedis runs a test against Redis and against Valkey.
 func withEachRedis(t *testing.T, test func(*testing.T, importRig)) {
 	untimed(t)
@@ -38,14 +41,14 @@ func withEachRedis(t *testing.T, test func(*testing.T, importRig)) {
 
 func (r importRig) imports(phrase string, args ...string) {
 	r.t.Helper()
-	if out, said, err := pipeThrough(r.t, nil, append([]string{"import", "--addr", r.node}, args...)...); err != nil || !strings.Contains(string(out)+said, phrase) {
+	if out, said, err := pipeThrough(r.t, nil, append([]string{"import", "--addr", r.node, hasRoom, longAgo}, args...)...); err != nil || !strings.Contains(string(out)+said, phrase) {
 		r.t.Fatalf("import %v ended with %v, and should say %q: %s%s", args, err, phrase, out, said)
 	}
 }
 
 func (r importRig) fails(phrase string, args ...string) {
 	r.t.Helper()
-	exitsWith(r.t, phrase, append([]string{"import", "--addr", r.node}, args...)...)
+	exitsWith(r.t, phrase, append([]string{"import", "--addr", r.node, hasRoom, longAgo}, args...)...)
 }
 
 // importDuring runs an import in this process, and calls step at each page with its progress.

@@ -3,7 +3,9 @@ package e2e
 import (
 	"fmt"
 	"net"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -48,7 +50,10 @@ func TestImportFromARedisCluster(t *testing.T) {
 	t.Parallel()
 	const seats, password = 3000, "sesame"
 	addrs, nodes := startRedisCluster(t, password)
-	url := func(node int) string { return "redis://:" + password + "@" + addrs[node] }
+	url := func(node int) string { return "redis://" + addrs[node] }
+	file := filepath.Join(t.TempDir(), "password")
+	must(t, os.WriteFile(file, []byte(password), 0o600))
+	login := "--redis-password-file=" + file
 	all := redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{addrs[0]}, Password: password})
 	defer all.Close()
 	_, err := all.Pipelined(t.Context(), func(p redis.Pipeliner) error {
@@ -60,8 +65,8 @@ func TestImportFromARedisCluster(t *testing.T) {
 	must(t, err)
 
 	o := operate(t, local.Config{})
-	o.says(fmt.Sprint(seats+2, " keys copied, 0 there already"), "import", url(3))
-	o.says(fmt.Sprint("0 keys copied, ", seats+2, " there already"), "import", url(1))
+	o.says(fmt.Sprint(seats+2, " keys copied, 0 there already"), "import", hasRoom, login, url(3))
+	o.says(fmt.Sprint("0 keys copied, ", seats+2, " there already"), "import", hasRoom, login, url(1))
 	c := dial(t, o.Addrs()[0])
 	for i := range seats {
 		same(t, c.served("GET", fmt.Sprint("seat", i)), fmt.Sprint(i))
@@ -71,7 +76,7 @@ func TestImportFromARedisCluster(t *testing.T) {
 	}
 
 	c.store("released since", "sold")
-	o.says("0 differ, 0 surplus, 1 deleted", "import", url(0), "--surplus", "delete")
+	o.says("0 differ, 0 surplus, 1 deleted", "import", hasRoom, login, url(0), "--surplus", "delete")
 
 	slot := nodes[0].do("CLUSTER", "KEYSLOT", "b")
 	id := func(node int) any { return nodes[node].do("CLUSTER", "MYID") }
@@ -89,12 +94,12 @@ func TestImportFromARedisCluster(t *testing.T) {
 		}
 	}
 	finish := beginMove(0, 1)
-	o.refuses("moving slots", "import", url(2))
+	o.refuses("moving slots", "import", hasRoom, login, url(2))
 	finish()
 
 	// A slot that moves to a master which has been read would be missed.
 	pages := 0
-	err = scanURL(t, url(0), func(redisimport.Page) error {
+	err = scanURL(t, "redis://:"+password+"@"+addrs[0], func(redisimport.Page) error {
 		pages++
 		if pages == 1 {
 			beginMove(1, 2)()
@@ -108,5 +113,5 @@ func TestImportFromARedisCluster(t *testing.T) {
 	nodes[1].send("SHUTDOWN", "NOSAVE")
 	must(t, nodes[1].flush())
 	expectHangUp(t, nodes[1], testTimeout)
-	o.refuses(addrs[1], "import", url(0))
+	o.refuses(addrs[1], "import", hasRoom, login, url(0))
 }

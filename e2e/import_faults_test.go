@@ -5,8 +5,8 @@ import (
 	"io"
 	"net"
 	"os"
+	"os/exec"
 	"path/filepath"
-	"runtime"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -146,7 +146,7 @@ func TestAReservedKeyDoesNotStopAnImport(t *testing.T) {
 	t.Parallel()
 	addr, c := stockRedis(t, 1000, 1)
 	c.expect("OK", "SET", "\xff\x00\xfehold\x00x", 1)
-	exitsWith(t, "1000 keys copied, 0 there already, 1 not copied", "import", "redis://"+addr, "--addr", startCluster(t, local.Config{Nodes: 1}).Addrs()[0])
+	exitsWith(t, "1000 keys copied, 0 there already, 1 not copied", "import", hasRoom, "redis://"+addr, "--addr", startCluster(t, local.Config{Nodes: 1}).Addrs()[0])
 }
 
 func TestAnImportKeepsRedisPasswordOutOfTheProcessList(t *testing.T) {
@@ -154,19 +154,13 @@ func TestAnImportKeepsRedisPasswordOutOfTheProcessList(t *testing.T) {
 	node := startCluster(t, local.Config{Nodes: 1}).Addrs()[0]
 	file := filepath.Join(t.TempDir(), "password")
 	must(t, os.WriteFile(file, []byte("open sesame\r\n"), 0o600))
-	must(t, background(t, binary(t), "import", "redis://"+startRedis(t, "--requirepass", "open sesame"), "--redis-password-file", file, "--addr", node).Wait())
+	must(t, background(t, binary(t), "import", hasRoom, "redis://"+startRedis(t, "--requirepass", "open sesame"), "--redis-password-file", file, "--addr", node).Wait())
 
-	if runtime.GOOS != "linux" {
-		return
-	}
-	silent, err := net.Listen("tcp", "127.0.0.1:0")
-	must(t, err)
-	defer silent.Close()
-	cmd := background(t, binary(t), "import", "redis://:sesame@"+silent.Addr().String(), "--addr", node)
-	c, err := silent.Accept()
-	must(t, err)
-	defer c.Close()
-	same(t, strings.Contains(textOf(t, "/proc", fmt.Sprint(cmd.Process.Pid), "cmdline"), "sesame"), false)
+	exitsWith(t, "shows in the process list", "import", hasRoom, "redis://:sesame@"+newLoneNode(t).addr, "--addr", node)
+
+	spaced := exec.CommandContext(bounded(t), binary(t), "import", hasRoom, "redis://"+startRedis(t, "--requirepass", " sesame "), "--addr", node)
+	spaced.Env = append(os.Environ(), "REDISCLI_AUTH= sesame ")
+	must(t, spaced.Run())
 }
 
 // The keys fit, but not beside all of their outcomes.
@@ -180,7 +174,7 @@ func TestAnImportWaitsForRoomForItsOutcomes(t *testing.T) {
 	eventually(t, "outcomes have no room", func() bool {
 		return strings.Contains(fmt.Sprintf("%.20s", filler.do("REQ", newID(), "SET", "filler", "", "NX", "GET")), "no-room")
 	})
-	if said := mustRun(t, "import", "redis://"+addr, "--addr", c.Addrs()[0], "--surplus", "keep"); !strings.Contains(said, "5000 keys copied") {
+	if said := mustRun(t, "import", hasRoom, "redis://"+addr, "--addr", c.Addrs()[0], "--surplus", "keep"); !strings.Contains(said, "5000 keys copied") {
 		t.Error(said)
 	}
 }

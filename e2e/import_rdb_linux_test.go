@@ -87,7 +87,7 @@ func TestAnImportOfAFileLeavesNothingBehind(t *testing.T) {
 			tmp, err := os.MkdirTemp("", "") // short enough for a socket
 			must(t, err)
 			defer os.RemoveAll(tmp)
-			cmd := exec.CommandContext(bounded(t), binary(t), "import", "--rdb", file, "--addr", r.node, "--redis-server", r.program)
+			cmd := exec.CommandContext(bounded(t), binary(t), "import", longAgo, "--rdb", file, "--addr", r.node, "--redis-server", r.program)
 			cmd.Env, cmd.SysProcAttr = append(os.Environ(), "TMPDIR="+tmp), &syscall.SysProcAttr{Setpgid: true}
 			if signal == 0 {
 				must(t, cmd.Run())
@@ -123,7 +123,7 @@ func TestAnImportMakesARedisAtItsVeryLimitEvictNothing(t *testing.T) {
 		r.imports("3000 keys copied", "--rdb", file)
 		same(t, r.source.do("DBSIZE"), before)
 
-		_, said, err := pipeThrough(t, nil, "import", r.url, "--addr", r.node)
+		_, said, err := pipeThrough(t, nil, "import", hasRoom, r.url, "--addr", r.node)
 		evicted := r.source.do("DBSIZE") != before
 		if err == nil || !strings.Contains(said, "--rdb") || evicted && !strings.Contains(said, "has evicted") {
 			t.Errorf("an import that connected (evicting: %v) ended with %v: %s", evicted, err, said)

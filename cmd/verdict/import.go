@@ -4,12 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"os"
+	"regexp"
 	"slices"
-	"strings"
 	"time"
-	"unsafe"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/time/rate"
@@ -29,11 +26,12 @@ The exit status is 0 only if both stores agree, and Redis took no write meanwhil
 Verdict cannot hold, that differs, or that Verdict alone has is listed with the reason.
 A key that Verdict has already is kept, so the command can be run again after a failure.
 
+A file lacks the writes after its saving, so one from before --last-write is refused.
 Any connection makes a Redis that is at its maxmemory evict keys. Use --rdb for such a one.`,
-		Example: `  verdict import --rdb /var/lib/redis/dump.rdb
-  verdict import redis://10.0.0.9:6379 --replace --surplus delete
-  verdict import rediss://user@redis.example.com:6380 --redis-password-file redis.secret --redis-tls-ca ca.crt`,
-		Args: cobra.MaximumNArgs(1),
+		Example: `  verdict import --rdb /var/lib/redis/dump.rdb --last-write 2030-05-01T10:00:00Z
+  verdict import redis://10.0.0.9:6379 --redis-has-room --replace --surplus delete
+  verdict import rediss://user@redis.example.com:6380 --redis-has-room --redis-password-file redis.secret --redis-tls-ca ca.crt`,
+		Args: checkImportArgs,
 	}
 	r, f := newRemote(cmd), cmd.Flags()
 	var from importSource
@@ -43,19 +41,25 @@ Any connection makes a Redis that is at its maxmemory evict keys. Use --rdb for 
 	surplus := f.String("surplus", string(redisimport.ReportSurplus), "the `action` for keys that Verdict alone has: report, keep or delete")
 	f.IntVar(&from.DB, "db", 0, "import only this `database`; needed if any but 0 has keys, unless the URL names one")
 	f.StringArrayVar(&from.files, "rdb", nil, "read this RDB `file`, and no running Redis; for a Redis Cluster, give the flag for each master's")
+	f.TimeVar(&from.lastWrite, "last-write", time.Time{}, []string{time.RFC3339Nano}, "needed with --rdb: the `time` of Redis's last write, by its clock, as in 2030-05-01T10:00:00Z")
+	// --redis-has-room lets the import connect. It is off because no client can learn that a Redis is full before its connection has
+	// evicted keys: 52 of 3,000 in the journal's run. Give it if the server's settings rule that out. See journal/470-tools-that-cannot-know.md.
+	hasRoom := f.Bool("redis-has-room", false, "needed with a URL: vouch that Redis is well below its maxmemory, or is set to evict nothing")
 	f.StringVar(&from.program, "redis-server", "", "the `program` that loads --rdb (default redis-server or valkey-server)")
-	f.StringVar(&from.PasswordFile, "redis-password-file", "", "`file` with Redis's password; one in the URL shows in the process list for a moment")
+	f.StringVar(&from.PasswordFile, "redis-password-file", "", "`file` with Redis's password (default $REDISCLI_AUTH)")
 	f.StringVar(&from.CAFile, "redis-tls-ca", "", "`file` with the authority of Redis's certificate (default the system's)")
 	f.StringVar(&from.CertFile, "redis-tls-cert", "", "`file` with a certificate to show Redis")
 	f.StringVar(&from.KeyFile, "redis-tls-key", "", "`file` with that certificate's key")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if len(args) > 0 {
-			from.URL = hideLogin(args[0])
+			from.URL = args[0]
 		}
 		m := redisimport.Import{Replace: *replace, Surplus: redisimport.Surplus(*surplus)}
 		switch {
 		case (len(args) == 0) == (len(from.files) == 0):
 			return errors.New("give either Redis's URL, or its file with --rdb")
+		case len(args) > 0 && !*hasRoom:
+			return errors.New("any connection makes a Redis that is at its maxmemory evict keys; import its file with --rdb, or give --redis-has-room if it is not so full, or evicts nothing")
 		case from.DB < 0:
 			return fmt.Errorf("--db is %d; databases count from 0", from.DB)
 		case !slices.Contains([]redisimport.Surplus{redisimport.ReportSurplus, redisimport.KeepSurplus, redisimport.DeleteSurplus}, m.Surplus):
@@ -68,7 +72,7 @@ Any connection makes a Redis that is at its maxmemory evict keys. Use --rdb for 
 			return err
 		}
 		defer m.To.Close()
-		if m.From, err = from.open(cmd.Context(), cmd.ErrOrStderr()); err != nil {
+		if m.From, err = from.open(cmd.Context()); err != nil {
 			return err
 		}
 		defer m.From.Close()
@@ -80,20 +84,16 @@ Any connection makes a Redis that is at its maxmemory evict keys. Use --rdb for 
 // importSource holds the flags that say what to import.
 type importSource struct {
 	redisimport.Address
-	files   []string
-	program string
+	files     []string
+	lastWrite time.Time
+	program   string
 }
 
-func (s importSource) open(ctx context.Context, notes io.Writer) (*redisimport.Source, error) {
+func (s importSource) open(ctx context.Context) (*redisimport.Source, error) {
 	if len(s.files) == 0 {
 		return redisimport.Open(ctx, s.Address)
 	}
-	for _, file := range s.files {
-		if info, err := os.Stat(file); err == nil {
-			fmt.Fprintf(notes, "loading %s, which was written %v ago and has no later write\n", file, time.Since(info.ModTime()).Round(time.Second))
-		}
-	}
-	return redisimport.Load(ctx, s.files, s.program, s.DB)
+	return redisimport.Load(ctx, s.files, s.lastWrite, s.program, s.DB)
 }
 
 // runImport prints each finding, and the counts last.
@@ -119,19 +119,14 @@ func runImport(cmd *cobra.Command, m *redisimport.Import, asJSON bool) error {
 	return err
 }
 
-// hideLogin returns a copy of a URL, and blanks any user and password in it among the process's arguments, which every account can read.
-func hideLogin(url string) string {
-	url = strings.Clone(url)
-	for _, arg := range os.Args {
-		if arg != url {
-			continue
-		}
-		shown := unsafe.Slice(unsafe.StringData(arg), len(arg)) // the kernel's own copy
-		for i := strings.Index(url, "//") + 2; i < strings.LastIndex(url, "@"); i++ {
-			shown[i] = 'x'
-		}
+var passwordInURL = regexp.MustCompile(`//[^:]*:.+@`)
+
+// checkImportArgs ends the command at once if its URL has a password, since every account can read a process's arguments.
+func checkImportArgs(cmd *cobra.Command, args []string) error {
+	if slices.ContainsFunc(args, passwordInURL.MatchString) {
+		return errors.New("a password in the URL shows in the process list; give it with --redis-password-file, or in $REDISCLI_AUTH")
 	}
-	return url
+	return cobra.MaximumNArgs(1)(cmd, args)
 }
 
 // newNotes paces the progress lines of a long command. A short one prints none.

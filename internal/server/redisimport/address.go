@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"net/url"
+	"os"
 	"strings"
 	"syscall"
 
@@ -21,7 +22,7 @@ import (
 type Address struct {
 	URL                       string
 	DB                        int    // or AnyDB, if the URL is to say
-	PasswordFile              string // takes the place of the URL's password
+	PasswordFile              string // or else the password is $REDISCLI_AUTH
 	CAFile, CertFile, KeyFile string
 }
 
@@ -39,6 +40,7 @@ func (a Address) options() (options *redis.Options, db int, err error) {
 		db = options.DB
 	}
 	options.DB = max(db, 0)
+	options.Password = cmp.Or(options.Password, os.Getenv("REDISCLI_AUTH"))
 	if a.PasswordFile != "" {
 		if options.Password, err = readPassword(a.PasswordFile); err != nil {
 			return nil, 0, fmt.Errorf("--redis-password-file: %w", err)
@@ -98,7 +100,7 @@ func adviceOn(err error, config *tls.Config) string {
 	case redis.HasErrorPrefix(err, "NOAUTH"):
 		return "; give its password with --redis-password-file"
 	case redis.HasErrorPrefix(err, "WRONGPASS"):
-		return "; check the user and the password. One with spaces at its ends must be in the URL, with %20 for each"
+		return "; check the user and the password. One with spaces at its ends must be in $REDISCLI_AUTH"
 	case unknownAuthority:
 		return "; give its authority with --redis-tls-ca"
 	case otherName:

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/client"
+	"github.com/tallyhoe/verdict/internal/sys/sleep"
 )
 
 const (
@@ -86,7 +87,8 @@ func (m *Import) compareKeys(ctx context.Context) error {
 	})
 }
 
-// findSurplus looks up each key of Verdict in Redis.
+// findSurplus looks up each key of Verdict in Redis. One that is about to expire may be
+// the copy of one that just has. Nothing tells, so it is not reported, but waited for.
 func (m *Import) findSurplus(ctx context.Context) error {
 	if m.Surplus == KeepSurplus {
 		return nil
@@ -105,7 +107,8 @@ func (m *Import) findSurplus(ctx context.Context) error {
 			compared, began = compared+len(page.Changes), time.Now()
 		}
 	}
-	return nil
+	sleep.For(ctx, time.Until(m.lastToExpire))
+	return ctx.Err()
 }
 
 func (m *Import) settleSurplus(ctx context.Context, listed []client.Change, began time.Time) error {
@@ -127,6 +130,8 @@ func (m *Import) settleSurplus(ctx context.Context, listed []client.Change, bega
 		if reason := t.difference(nil, &key, now); reason != "" {
 			m.Counts.Surplus++
 			m.Found(Finding{key.Name, surplus, reason})
+		} else if key.Expires.After(m.lastToExpire) {
+			m.lastToExpire = key.Expires
 		}
 	}
 	return nil

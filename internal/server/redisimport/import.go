@@ -69,6 +69,8 @@ type Import struct {
 	Progress func(text string) // is called at each page, and by any goroutine whose write waits for room
 
 	Counts Counts
+
+	lastToExpire time.Time // of the keys that Verdict alone has, and that are not reported
 }
 
 // Run copies the keys, and returns nil only if both stores then agree.

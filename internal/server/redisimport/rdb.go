@@ -21,7 +21,8 @@ import (
 
 // Load makes a Source of RDB files. Each is loaded by a server of its own, which runs program.
 // If that is empty, it tries the usual ones, since neither reads all files of the other.
-func Load(ctx context.Context, files []string, program string, db int) (*Source, error) {
+// No file may have been saved before lastWrite, which must be given.
+func Load(ctx context.Context, files []string, lastWrite time.Time, program string, db int) (*Source, error) {
 	programs := []string{program}
 	if program == "" {
 		programs = slices.DeleteFunc([]string{"redis-server", "valkey-server"}, func(name string) bool {
@@ -31,6 +32,11 @@ func Load(ctx context.Context, files []string, program string, db int) (*Source,
 	}
 	if len(programs) == 0 {
 		return nil, errors.New("--rdb needs redis-server or valkey-server to read the file; install the one that wrote it, or give --redis-server")
+	}
+	for _, file := range files {
+		if err := checkFile(file, lastWrite); err != nil {
+			return nil, fmt.Errorf("--rdb: %w", err)
+		}
 	}
 	s := new(Source)
 	for _, file := range files {
@@ -43,9 +49,6 @@ func Load(ctx context.Context, files []string, program string, db int) (*Source,
 }
 
 func (s *Source) addFile(ctx context.Context, file string, programs []string, db int) error {
-	if err := checkFile(file); err != nil {
-		return fmt.Errorf("--rdb: %w", err)
-	}
 	var failures []error
 	for _, program := range programs {
 		process := new(scratch)
@@ -53,7 +56,7 @@ func (s *Source) addFile(ctx context.Context, file string, programs []string, db
 		if err == nil {
 			s.scratches = append(s.scratches, process)
 			one.name = file
-			return s.add(ctx, one, db)
+			return cmp.Or(s.add(ctx, one, db), checkEnd(file))
 		}
 		process.stop()
 		if ctx.Err() != nil {
@@ -62,31 +65,6 @@ func (s *Source) addFile(ctx context.Context, file string, programs []string, db
 		failures = append(failures, fmt.Errorf("%s could not load %s: %w", program, file, err))
 	}
 	return errors.Join(failures...)
-}
-
-// checkFile refuses what a server would load without complaint, though keys were missing. It takes an absent file for an empty one.
-func checkFile(file string) error {
-	info, err := os.Stat(file)
-	switch name := filepath.Base(file); {
-	case err != nil:
-		return err
-	case !info.Mode().IsRegular():
-		return fmt.Errorf("%s is no regular file; give Redis's dump.rdb", file)
-	case strings.HasSuffix(name, ".aof") || strings.HasSuffix(name, ".base.rdb"):
-		return fmt.Errorf("%s belongs to an append-only file, whose later writes would be left out; give the file that SAVE writes", file)
-	}
-	f, err := os.Open(file)
-	if err != nil {
-		return err
-	}
-	defer f.Close()
-	// An RDB file ends with this mark and a sum. A server ignores any commands after that, and each of those ends a line.
-	const endMark = 0xff
-	var end [9]byte
-	if _, err := f.ReadAt(end[:], info.Size()-int64(len(end))); err == nil && end[0] != endMark && bytes.HasSuffix(end[:], []byte("\r\n")) {
-		return fmt.Errorf("%s ends like an append-only file, whose later writes would be left out; give the file that SAVE writes", file)
-	}
-	return nil
 }
 
 // A scratch is a server that has loaded a file, and serves only us. It has no limit on memory, and saves nothing.
