@@ -24,6 +24,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/tallyhoe/verdict/internal/sys/textfile"
 	"github.com/tallyhoe/verdict/internal/sys/wholefile"
@@ -91,11 +92,12 @@ var (
 )
 
 // Load replaces u by the good lines of a users file, even if it returns an error: a mistake in the
-// file must not keep a secret in force that is gone from it. Only a file that exists and
-// cannot be read changes nothing. The errors quote nothing, in case a secret has been put there.
+// file must not keep a secret in force that is gone from it. One that cannot be read has no good lines,
+// unless this process is out of descriptors: a flood of connections must not revoke every user.
+// The errors quote nothing, in case a secret has been put there.
 func (u *Users) Load(read textfile.Reader, path string) error {
 	text, err := read(path)
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
+	if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) {
 		return err
 	}
 	users := roles{}

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 
 	"golang.org/x/text/encoding/unicode"
@@ -80,6 +81,19 @@ func TestASecretThatIsGoneFromABadFileIsRevoked(t *testing.T) {
 		err := users.Load(textfile.Read, path)
 		if err == nil || users.Role(ann) != Guest || (users.Role(bob) == Writer) != strings.Contains(edited, "BOB") {
 			t.Errorf("%q: ann is a %v and bob a %v, with the error %v", edited, users.Role(ann), users.Role(bob), err)
+		}
+	}
+}
+
+func TestAFileThatCannotBeReadRevokesEverySecret(t *testing.T) {
+	for errno, want := range map[syscall.Errno]Role{syscall.EACCES: Guest, syscall.EIO: Guest, syscall.EMFILE: Writer} {
+		path := filepath.Join(t.TempDir(), "users")
+		ann := addWriter(t, path, "ann")
+		var users Users
+		must(t, users.Load(textfile.Read, path))
+		err := users.Load(func(string) ([]byte, error) { return nil, &os.PathError{Op: "open", Path: path, Err: errno} }, path)
+		if err == nil || users.Role(ann) != want {
+			t.Errorf("%v: ann is a %v, with the error %v", errno, users.Role(ann), err)
 		}
 	}
 }
