@@ -43,7 +43,7 @@ func TestServeRefusesOpenDoors(t *testing.T) {
 	if users, _ := os.ReadFile("users"); bytes.Contains(users, bytes.TrimSpace(secret)) {
 		t.Error("the users file holds the secret")
 	}
-	for _, file := range []string{"ops.secret", "certs/ca.key", "certs/n1.key"} {
+	for _, file := range []string{"ops.secret", "certs-ca.key", "certs/n1.key"} {
 		if info, err := os.Stat(file); err != nil || info.Mode().Perm() != 0o600 {
 			t.Errorf("%s: %v, %v", file, info, err)
 		}

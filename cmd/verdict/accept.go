@@ -28,7 +28,7 @@ its data. Then copy each machine's --out into one folder, for 'accept report'.
 
 PLAN is sale, power, capacity, compare, fleet, or a file like those that
 'accept plan' prints. Faults that drop packets need root and nft. For a plan with
-TLS, make a folder like this, and give every machine a copy without ca.key:
+TLS, make a folder like this, and give every machine a copy:
 
   verdict certs --dir secrets node=HOST,HOST,...
   verdict user admin admin --users secrets/users --secret-file secrets/admin.secret`,

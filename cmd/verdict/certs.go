@@ -1,7 +1,9 @@
 package main
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"net"
 	"regexp"
 	"strings"
@@ -18,16 +20,17 @@ func init() {
 		Long: `Make a certificate for each node, good for the given hosts and for loopback.
 A host may be a wildcard, as in *.sale.shop.svc.
 
-The first run also makes the authority, ca.crt and ca.key; later runs use it for
-new nodes. A node needs ca.crt and its own two files, and a client only ca.crt.
-Whoever holds ca.key can add a node, so keep it off the cluster's machines.`,
+The first run also makes the authority; later runs use it for new nodes. A node needs
+ca.crt and its own two files, and a client only ca.crt. Whoever holds the authority's key
+can add a node, so it is written beside the folder. Keep it off the cluster's machines.`,
 		Example: "  verdict certs n1=10.0.0.1 n2=10.0.0.2 n3=10.0.0.3,n3.example.com",
 		Args:    cobra.MinimumNArgs(1),
 	}
 	dir := cmd.Flags().String("dir", "certs", "`folder` for the files")
+	caKey := cmd.Flags().String("ca-key", "", "`file` with the authority's key (default DIR-ca.key, or DIR/ca.key if that is there)")
 	life := cmd.Flags().Duration("valid-for", 2*certs.Year, "how long a node's certificate lasts; the authority lasts ten years")
 
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		if *life <= 0 {
 			return fmt.Errorf("--valid-for must be positive, not %v", *life)
 		}
@@ -36,9 +39,17 @@ Whoever holds ca.key can add a node, so keep it off the cluster's machines.`,
 				return err
 			}
 		}
+		if *caKey == "" {
+			if *caKey, err = certs.AuthorityKey(*dir); err != nil {
+				return err
+			}
+		}
 		for _, arg := range args {
 			name, hosts, _ := parseNodeHosts(arg)
-			if err := certs.Issue(*dir, name, hosts, *life); err != nil {
+			if err := certs.IssueBy(*caKey, *dir, name, hosts, *life); err != nil {
+				if failed, ok := errors.AsType[*fs.PathError](err); ok && strings.HasPrefix(failed.Path, *caKey) {
+					return fmt.Errorf("%w; give the place of the authority's key with --ca-key", err)
+				}
 				return err
 			}
 			ca, _ := certs.Paths(*dir, certs.Authority)

@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"net"
+	"path/filepath"
 	"runtime"
 	"strings"
 	"sync"
@@ -62,7 +63,7 @@ func TestOnlyANodeIsAPeer(t *testing.T) {
 	must(t, shake(t, node.Peer(), node.Peer()))
 
 	// The same authority, hosts and uses: all that it lacks is the mark of a node.
-	ca, err := authority(dir)
+	ca, err := authority(dir, filepath.Join(dir, "ca.key"))
 	must(t, err)
 	must(t, sign(dir, "gateway", &x509.Certificate{
 		DNSNames:    []string{"localhost"},

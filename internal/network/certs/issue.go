@@ -3,7 +3,7 @@
 // One authority signs a certificate for each node, which the node shows on all
 // three ports. Clients need only the authority's certificate.
 //
-//	ca.crt    ca.key      the authority; its key belongs on no node
+//	ca.crt                the authority; its key belongs on no node, and is kept apart
 //	NAME.crt  NAME.key    a node
 package certs
 
@@ -49,9 +49,26 @@ func Paths(dir, name string) (cert, key string) {
 	return filepath.Join(dir, name+".crt"), filepath.Join(dir, name+".key")
 }
 
-// Issue makes a node's certificate, good for hosts and for loopback. It first
-// makes the authority if dir has none. It overwrites nothing.
+// AuthorityKey returns the usual place for the key of dir's authority. That is beside dir, so that no copy of dir has it.
+// A key that is in dir already stays in use.
+func AuthorityKey(dir string) (string, error) {
+	_, within := Paths(dir, Authority)
+	if _, err := os.Stat(within); err == nil {
+		return within, nil
+	}
+	dir, err := filepath.Abs(dir)
+	return dir + "-ca.key", err
+}
+
+// Issue is [IssueBy] with the authority's key in dir, for a cluster whose files stay on one machine.
 func Issue(dir, name string, hosts []string, life time.Duration) error {
+	_, caKey := Paths(dir, Authority)
+	return IssueBy(caKey, dir, name, hosts, life)
+}
+
+// IssueBy makes a node's certificate, good for hosts and for loopback. It first makes
+// the authority if dir has none, with its key in the file caKey. It overwrites nothing.
+func IssueBy(caKey, dir, name string, hosts []string, life time.Duration) error {
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return err
 	}
@@ -60,11 +77,11 @@ func Issue(dir, name string, hosts []string, life time.Duration) error {
 		return err
 	}
 	defer folder.Close()
-	return wholefile.WithLock(folder, func() error { return issue(dir, name, hosts, life) })
+	return wholefile.WithLock(folder, func() error { return issue(caKey, dir, name, hosts, life) })
 }
 
-func issue(dir, name string, hosts []string, life time.Duration) error {
-	ca, err := authority(dir)
+func issue(caKey, dir, name string, hosts []string, life time.Duration) error {
+	ca, err := authority(dir, caKey)
 	if err != nil {
 		return err
 	}
@@ -83,10 +100,16 @@ func issue(dir, name string, hosts []string, life time.Duration) error {
 	return sign(dir, name, node, life, &ca)
 }
 
-func authority(dir string) (tls.Certificate, error) {
-	cert, key := Paths(dir, Authority)
+// sign is signInto with the usual files.
+func sign(dir, name string, c *x509.Certificate, life time.Duration, ca *tls.Certificate) error {
+	cert, key := Paths(dir, name)
+	return signInto(cert, key, c, life, ca)
+}
+
+func authority(dir, key string) (tls.Certificate, error) {
+	cert, _ := Paths(dir, Authority)
 	if _, err := os.Stat(cert); errors.Is(err, fs.ErrNotExist) {
-		err = sign(dir, Authority, &x509.Certificate{
+		err = signInto(cert, key, &x509.Certificate{
 			Subject:  pkix.Name{CommonName: "Verdict authority " + rand.Text()[:8]},
 			KeyUsage: x509.KeyUsageCertSign,
 			IsCA:     true, BasicConstraintsValid: true, MaxPathLenZero: true,
@@ -98,8 +121,8 @@ func authority(dir string) (tls.Certificate, error) {
 	return loadPair(textfile.Read, cert, key)
 }
 
-// sign makes a key and its certificate, which signs itself if ca is nil.
-func sign(dir, name string, c *x509.Certificate, life time.Duration, ca *tls.Certificate) error {
+// signInto makes a key and its certificate, which signs itself if ca is nil.
+func signInto(certPath, keyPath string, c *x509.Certificate, life time.Duration, ca *tls.Certificate) error {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
 		return err
@@ -118,7 +141,6 @@ func sign(dir, name string, c *x509.Certificate, life time.Duration, ca *tls.Cer
 	if err != nil {
 		return err
 	}
-	certPath, keyPath := Paths(dir, name)
 	if err := create(keyPath, 0o600, "PRIVATE KEY", keyDER); err != nil {
 		return err
 	}

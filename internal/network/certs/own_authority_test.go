@@ -4,6 +4,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"os"
+	"path/filepath"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -24,7 +25,7 @@ func TestANodeWhoseClockIsBehindAcceptsACertificateThatBeginsLater(t *testing.T)
 		cert, key := Paths(dir, "n2")
 		old, err := loadPair(textfile.Read, cert, key)
 		must(t, errors.Join(err, os.Remove(cert), os.Remove(key)))
-		ca, err := authority(dir)
+		ca, err := authority(dir, filepath.Join(dir, "ca.key"))
 		must(t, err)
 		ca.Leaf.NotBefore = time.Now()
 		must(t, sign(dir, "n2", old.Leaf, Year, &ca))
