@@ -58,7 +58,10 @@ func Repair(ctx context.Context, to engine.PlainConn, groups int) (r Report, err
 		if c := found[name]; c == nil {
 			r.Unsettled = append(r.Unsettled, Unsettled{Name: name})
 		} else if failure := s.repair(ctx, c, &r); failure != nil {
-			return r, errors.Join(err, fmt.Errorf("cart %s: %w", name, failure))
+			err = errors.Join(err, fmt.Errorf("cart %s: %w", name, failure))
+			if refusal, _ := failure.(engine.ServerError); refusal.Code() != wrongType { // that is the fault of this cart alone
+				return r, err
+			}
 		}
 	}
 	if err == nil && unfinished == nil {

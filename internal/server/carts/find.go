@@ -106,6 +106,8 @@ func findTorn(ctx context.Context, to engine.PlainConn, groups int) (map[string]
 	return found, all.Wait()
 }
 
+const wrongType = "WRONGTYPE"
+
 type store struct{ engine.PlainConn }
 
 func (s *store) scanGroup(ctx context.Context, groupKey string, report func(string, *cart)) error {
@@ -136,6 +138,7 @@ func (s *store) scanGroup(ctx context.Context, groupKey string, report func(stri
 				}
 			}
 		}
+		carts = slices.DeleteFunc(carts, func(c *cart) bool { return !slices.Contains(model.Lists[:], model.List(c.list)) }) // a seller's own key
 		if err := s.readStates(ctx, carts...); err != nil {
 			return err
 		}
@@ -182,7 +185,7 @@ func (s *store) readStates(ctx context.Context, carts ...*cart) error {
 			read(tag, model.Mark(tag, c.name))
 		}
 	}
-	replies, err := s.all(ctx, reads)
+	replies, err := s.all(ctx, reads, wrongType) // a key of another type has no state, like an absent one
 	if err != nil {
 		return err
 	}
@@ -200,16 +203,22 @@ func (s *store) readStates(ctx context.Context, carts ...*cart) error {
 	return nil
 }
 
-// all returns a reply for each command, or the first error.
-func (s *store) all(ctx context.Context, commands [][]string) (all []value.Value, err error) {
+// all returns a reply for each command, or the first error. One of the excused codes becomes an empty reply.
+func (s *store) all(ctx context.Context, commands [][]string, excused ...string) (all []value.Value, err error) {
 	for some := range slices.Chunk(commands, 256) {
 		replies, err := s.Do(ctx, some...)
 		if err != nil {
 			return nil, err
-		} else if i := slices.IndexFunc(replies, value.Value.Failed); i >= 0 {
-			return nil, engine.ServerError(replies[i].Message())
 		}
-		all = append(all, replies...)
+		for _, reply := range replies {
+			if reply.Failed() {
+				if err := engine.ServerError(reply.Message()); !slices.Contains(excused, err.Code()) {
+					return nil, err
+				}
+				reply = value.Value{}
+			}
+			all = append(all, reply)
+		}
 	}
 	return all, nil
 }
