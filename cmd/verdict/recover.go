@@ -59,7 +59,7 @@ It is refused unless this machine's clock and those of the nodes agree within a 
 		Args: cobra.NoArgs,
 	}
 	r := newSlowRemote(cmd, 2*time.Minute)
-	var req server.RecoverRequest
+	req := server.RecoverRequest{Level: cluster.NewestLevel}
 	groups := cmd.Flags().StringSlice("group", nil, "only these `groups`: numbers, or 'placement'")
 	// --yes brings back a group that waits for missing voters, with no loss if its disks are current: none of the
 	// writes was lost in the journal's power cuts. It is off because only an operator knows that no disk is an old

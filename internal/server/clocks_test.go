@@ -13,7 +13,9 @@ func TestALossyRecoveryNeedsClocksThatAgree(t *testing.T) {
 	t.Parallel()
 	r := lostGroup(t)
 	recoverWith := func(skew time.Duration) (recoveries []Recovery) {
-		arg, _ := json.Marshal(RecoverRequest{Yes: true, AcceptDataLoss: true, Gone: []string{"n1", "n2"}, Clock: time.Now().Add(skew).UnixMilli()})
+		req := acceptingLoss("n1", "n2")
+		req.Clock = time.Now().Add(skew).UnixMilli()
+		arg, _ := json.Marshal(req)
 		text, err := client.Admin(r.ctx, r.cfgs[0].Addr, client.Options{}, "recover", arg)
 		r.must(err)
 		r.must(json.Unmarshal(text, &recoveries))

@@ -15,11 +15,12 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/core/placement"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/network/names"
 )
 
 func acceptingLoss(gone ...string) RecoverRequest {
-	return RecoverRequest{Yes: true, AcceptDataLoss: true, Gone: gone, Clock: time.Now().UnixMilli()}
+	return RecoverRequest{Yes: true, AcceptDataLoss: true, Gone: gone, Level: cluster.NewestLevel, Clock: time.Now().UnixMilli()}
 }
 
 // silentAt names the nodes that do not answer node i, as an operator would who takes them all for dead.

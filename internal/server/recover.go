@@ -26,6 +26,9 @@ type RecoverRequest struct {
 	Gone           []string          `json:"gone,omitempty"` // the nodes that are gone for good
 	Clock          int64             `json:"clock"`          // the sender's, in Unix milliseconds
 
+	// Level is the newest that the sender knows. It repairs the carts after a loss, and must know all that can happen to them.
+	Level cluster.Level `json:"level,omitempty"`
+
 	// Timeout is for how many milliseconds the sender waits. After that, no history is ended or published.
 	Timeout int64 `json:"timeout,omitempty"`
 }

@@ -21,6 +21,8 @@ import (
 // ErrNeedsPlacement is the Reason of a [Recovery] that would lose writes, while the placement group has no leader.
 var ErrNeedsPlacement = errors.New("--accept-data-loss needs the placement group, which has no leader")
 
+var errOldRecover = errors.New("this command's release may be too old to repair the carts after a loss; run it with the verdict of the node that was asked")
+
 // recoverWithLoss starts a new history for the group of each outage, if req says so, and fills in that group's line.
 func (rc *recoverer) recoverWithLoss(ctx context.Context, req RecoverRequest, operator clockReading, v placement.View, outages []placement.Outage, lines []*Recovery) {
 	var refusal error
@@ -32,6 +34,9 @@ func (rc *recoverer) recoverWithLoss(ctx context.Context, req RecoverRequest, op
 	}
 	now, clockErr := rc.recoveryClock(ctx, operator, outages)
 	err := cmp.Or(refusal, clockErr)
+	if level := rc.cached().CurrentLevel(); err == nil && level >= cluster.CartLevel && req.Level < level {
+		err = errOldRecover
+	}
 	if err != nil {
 		for _, r := range lines {
 			r.end(err)
