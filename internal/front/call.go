@@ -70,6 +70,8 @@ type Style struct {
 	Version   resp.Version
 	MinusZero bool // it reads [resp.MinusZero], if its connection is tagged
 	TellsWon  bool // it reads a further field in a verdict whose result misleads
+
+	MayLackCollections bool // it is a proxy that may not know their types, or their kinds of reply
 }
 
 // A Label is what a pipeline knows of a kind of command.

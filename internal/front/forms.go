@@ -6,6 +6,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/model/request"
 	"github.com/tallyhoe/verdict/internal/model/syntax"
+	"github.com/tallyhoe/verdict/internal/model/value"
 	"github.com/tallyhoe/verdict/internal/network/resp"
 )
 
@@ -74,7 +75,7 @@ func appendVerdict(dst []byte, k *Call, r *request.Request) []byte {
 		}
 		dst = wording.AppendInts(start(5+len(won)), int64(p.Group), int64(p.Term), int64(p.Index), int64(p.Offset))
 		if k.pipeline.EncodesResults {
-			return appendEncodedResult(dst, r, k.TellsWon)
+			return appendEncodedResult(dst, r, k.Style)
 		}
 		if o.Result.ZeroWon && k.MinusZero {
 			return append(dst, resp.MinusZero...) // the asker may not know whether the command gives a sum
@@ -163,9 +164,12 @@ func onceForm(dst []byte, k *Call) []byte {
 }
 
 // appendEncodedResult appends the head of r's reply, and then what r has of its body or transcript.
-func appendEncodedResult(dst []byte, r *request.Request, tellsWon bool) []byte {
+func appendEncodedResult(dst []byte, r *request.Request, s Style) []byte {
 	var small [32]byte
 	reply := r.Reply()
-	reply.Misleads = reply.Misleads && tellsWon // a proxy of an earlier release lacks those codes
+	reply.Misleads = reply.Misleads && s.TellsWon // a proxy of an earlier release lacks those codes
+	if s.MayLackCollections && needsCollections(reply) {
+		reply = value.Value{} // the proxy then says that the write has committed, and that it lacks the reply
+	}
 	return resp.AppendBulk(dst, reply.Append(small[:0]))
 }

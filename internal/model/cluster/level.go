@@ -42,6 +42,8 @@ const (
 	NamedGroupLevel   Level = 12 // CANCEL, FATE and TERM take GROUP
 	LeadLevel         Level = 12 // entries, snapshots and messages can narrow the lead of IDs
 
+	KnownProxyLevel Level = 12 // a proxy gets nothing of a collection until it has shown that it knows them
+
 	ArchiveTimeLevel  Level = 12 // leaders tell an archiver the time
 	ArchivePatchLevel Level = 12 // an archive can have later copies of single groups
 )

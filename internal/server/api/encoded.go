@@ -80,6 +80,7 @@ func encodedClock(c *conn, args [][]byte) error {
 		c.proxy, c.EncodesResults = new(proxyClock), true
 	}
 	c.proxy.sample(theirs, arrival.Now())
+	c.judgeProxy(nil)
 	c.Reply(func(dst []byte) []byte { return resp.AppendInt(dst, arrival.Elapsed().Milliseconds()) })
 	return nil
 }
@@ -126,6 +127,7 @@ func (c *conn) startEncodedWrite(args [][]byte, a front.Attempt) error {
 	if err != nil {
 		return err
 	}
+	c.judgeProxy(func(l cluster.Level) error { return syntax.CheckWrite(args[4], g, c.server.Groups, l) })
 	k := c.NewCall(len(args[4]), front.VerdictForm)
 	k.Slot, _ = cluster.SlotRange(g, c.server.Groups)
 	k.Buf, k.Reserve = append(k.Buf, args[4]...), int(room)
@@ -192,8 +194,9 @@ func encodedRead(c *conn, args [][]byte) error {
 	if err != nil {
 		return err
 	}
+	c.judgeProxy(func(l cluster.Level) error { return syntax.CheckQuery(q, g, c.server.Groups, l) })
 	if q.IsPage() {
-		c.start(c.NewPageCall(g, q, min(q.Limit(), command.PageBytes), encodedItemsForm))
+		c.start(c.NewPageCall(g, q, min(q.Limit(), command.PageBytes), encodedKeysForm))
 		return nil
 	}
 	if !q.HasKeys() {
@@ -255,7 +258,7 @@ func (c *conn) startEncodedSurvey(g cluster.GroupID, q command.Query) error {
 	if err := c.Claim(room, front.ForCommands); err != nil {
 		return err
 	}
-	k := c.NewCall(room, encodedItemsForm)
+	k := c.NewCall(room, encodedKeysForm)
 	k.Buf, k.Reserve = append(k.Buf, q...), room
 	r := k.Request()
 	r.Kind, r.Group, r.Query = request.Read, g, k.Buf
