@@ -151,12 +151,11 @@ func (d *demo) conclude(r *load.Result) error {
 	d.say(`
 Try next:
 
-  go build ./cmd/verdict
-  ./verdict local --dir verdict-data      a cluster that stays; then, in another terminal:
-  ./verdict set seat:A1 me                a write, its outcome and its position
-  ./verdict status                        nodes, groups and leaders
-  ./verdict bench --rate 100000           the same sale, larger; kill a node meanwhile
-  redis-cli -p 7400 GET seat:A1           any Redis client works`)
+  verdict local --dir verdict-data      a cluster that stays; then, in another terminal:
+  verdict set seat:A1 me                a write, its outcome and its position
+  verdict status                        nodes, groups and leaders
+  verdict bench --rate 100000           the same sale, larger; kill a node meanwhile
+  redis-cli -p 7400 GET seat:A1         any Redis client works`)
 	return nil
 }
 
