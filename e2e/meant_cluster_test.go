@@ -27,3 +27,15 @@ func TestAnAddressThatIsDownLeadsNoCommandToAnotherCluster(t *testing.T) {
 	}
 	same(t, []any{live.status().Paused, dial(t, stray).served("MGET", "{gig}:A1", "{gig}:A2")}, "[false [sold <nil>]]")
 }
+
+func TestAnAddressThatIsDownLeadsNoProxyToAnotherCluster(t *testing.T) {
+	t.Parallel()
+	staging, live := operate(t, local.Config{Nodes: 3, Groups: 1}), operate(t, local.Config{Nodes: 1, Groups: 1})
+	ours, stray := staging.Addrs(), live.Addrs()[0]
+	dial(t, stray).store("seat", "sold")
+	staging.Nodes()[0].Kill()
+	p := newSidecar(t)
+	p.start([]string{ours[0], stray, ours[1], ours[2]})
+	p.awaitPage("/readyz", "ok\n")
+	same(t, dial(t, p.addr).served("GET", "seat"), nil)
+}

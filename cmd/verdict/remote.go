@@ -30,14 +30,12 @@ type remote struct {
 	cluster                 string // the only one to act on, if set
 }
 
-const answerTimeout = 10 * time.Second
-
 // newRemote adds the flags to cmd.
 func newRemote(cmd *cobra.Command) *remote {
 	r := new(remote)
 	f := cmd.Flags()
 	f.BoolVar(&r.json, "json", false, "print JSON")
-	f.DurationVar(&r.timeout, "timeout", answerTimeout, "how long to wait for each answer")
+	f.DurationVar(&r.timeout, "timeout", 10*time.Second, "how long to wait for each answer")
 	r.addFlags(f)
 	cmd.PreRunE = func(*cobra.Command, []string) error {
 		founds := f.Lookup("cluster") != nil
@@ -55,18 +53,15 @@ func newRemote(cmd *cobra.Command) *remote {
 
 // chooseCluster ties the command to one cluster, so that an address which is down cannot lead it on to another.
 func (r *remote) chooseCluster(ctx context.Context) error {
-	if r.cluster != "" || len(r.addrs) < 2 {
+	if len(r.addrs) < 2 { // the command may need no options
 		return nil
 	}
 	o, err := r.engineOptions()
 	if err != nil {
 		return err
 	}
-	o.Timeout = min(o.Timeout, answerTimeout)
-	if r.cluster, err = engine.MeantCluster(ctx, r.addrs, o); err != nil {
-		return fmt.Errorf("%w; give --addr only the nodes of one, or name it in $VERDICT_CLUSTER", err)
-	}
-	return nil
+	r.cluster, err = engine.MeantCluster(ctx, r.addrs, o)
+	return err
 }
 
 // addFlags adds those that say where the cluster is, and how to get in.

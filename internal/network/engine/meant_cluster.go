@@ -19,10 +19,14 @@ type claim struct {
 
 // MeantCluster returns the random name of the cluster that a list of addresses stands for, though some of them may
 // be down, or have passed to another cluster. It is the one that has most of them, or else the only one that answers,
-// if that has the first. Anything else is an error. The name is empty if no node knows of a cluster.
+// if that has the first. Anything else is an error.
+// It is [Options.Cluster] if that is set, or there is only one address, or no node knows of a cluster.
 func MeantCluster(ctx context.Context, addrs []string, o Options) (string, error) {
+	if o.Cluster != "" || len(addrs) < 2 {
+		return o.Cluster, nil
+	}
 	o = o.withNames()
-	ctx, cancel := context.WithTimeout(ctx, cmp.Or(o.Timeout, defaultTimeout))
+	ctx, cancel := context.WithTimeout(ctx, min(cmp.Or(o.Timeout, defaultTimeout), defaultTimeout))
 	defer cancel()
 	claims := make(chan claim, len(addrs))
 	for _, addr := range addrs {
@@ -50,7 +54,7 @@ func MeantCluster(ctx context.Context, addrs []string, o Options) (string, error
 	if len(shares) == 0 {
 		return "", nil
 	}
-	return "", fmt.Errorf("%w: the addresses may be of different clusters: %s", ErrNotSent, strings.Join(shares, ", and "))
+	return "", fmt.Errorf("%w: the addresses may be of different clusters: %s; give only the nodes of one, or name it in $VERDICT_CLUSTER", ErrNotSent, strings.Join(shares, ", and "))
 }
 
 func askClaim(ctx context.Context, addr string, addrs []string, o *Options) claim {
