@@ -345,3 +345,4 @@ Models wrote and checked all of it. An entry describes the code of its time, and
 - [450. An archive that says when it fails](450-an-archive-that-says-when-it-fails.md)
 - [419. One log gives one state](419-one-log-gives-one-state.md)
 - [418b. The recovered work, and level 12](418b-the-recovered-work-and-level-12.md)
+- [470. Tools that cannot know](470-tools-that-cannot-know.md)

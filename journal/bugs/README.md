@@ -664,3 +664,14 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [types-2. `ZSCAN` missed members when its key was stored over](types-2-zscan-missed-members.md)
 - [dsync-1. A paired write could leave its file's new size unsynced](dsync-1-a-new-size-was-not-synced.md)
 - [core9-1. Later changes applied to entries of level 11](core9-1-later-changes-applied-to-level-11.md)
+- [suspect-10. `verdict changes` lost the sales that its loader had not stored](suspect-10-a-loader-that-died-lost-sales.md)
+- [suspect-9. While its first node was down, a command acted on another cluster](suspect-9-a-command-acted-on-another-cluster.md)
+- [suspect-11. `SCAN … TYPE` killed a proxy of 1b9dac7c](suspect-11-a-scan-killed-an-old-proxy.md) **open** in part
+- [suspect-18. An old `recover` left a cart half refunded](suspect-18-an-old-recover-left-a-cart-half-refunded.md)
+- [J230-a. `import` exited with 0 from a stale or renamed file](J230-a-an-import-took-a-stale-file.md)
+- [J232-b. `import` exited with 0 beside a surplus key](J232-b-an-import-left-a-surplus-hold.md)
+- [defaults-14. `import` by URL made a full Redis evict keys, and showed its password](defaults-14-an-import-evicted-keys-and-showed-a-password.md)
+- [defaults-21. A users file that could not be read kept revoked secrets valid](defaults-21-an-unreadable-users-file-kept-secrets.md)
+- [defaults-19. The authority's key lay among the nodes' keys](defaults-19-the-authoritys-key-lay-among-the-nodes.md)
+- [input-4. One stray key made every repair of carts fail](input-4-a-stray-key-failed-every-repair.md)
+- [shop-5. Stale steps in the manual](shop-5-stale-steps-in-the-manual.md)
