@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bufio"
 	"fmt"
 	"net"
 	"path/filepath"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/lab/local"
+	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/lease"
 )
 
@@ -152,6 +154,7 @@ func TestAPipelineThatIsResentRunsNoWriteTwice(t *testing.T) {
 					first := dial(t, addr)
 					defer first.Close()
 					first.do(greeting...)
+					first.out = bufio.NewWriterSize(first.Conn, 1<<20) // in one write, since a pause would make two pipelines of it
 					tag = "{n}" + newID().String()
 					sendLongIncrements(t, first, scripts, tag, noPrefix)
 					_, err := first.receive()
@@ -179,6 +182,24 @@ func TestAPipelineThatIsResentRunsNoWriteTwice(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// The sender pauses until its first script has been answered, but does not count on that reply.
+func TestAResentPipelineRunsNoWriteTwiceThoughItsSenderPaused(t *testing.T) {
+	heavy(t)
+	t.Parallel()
+	bug := mark.OpenBug(t, "ci-2", "ran again")
+	c := startWithSlowScripts(t, local.Config{Nodes: 1, Groups: 1})
+	first, second := dial(t, c.Addrs()[0]), dial(t, c.Addrs()[0])
+	start := [][]any{{"EVAL", longIncrement, 1, newID()}}
+	count := func(c *conn) any { return repliesInTime(c, start)[0].Value }
+	same(t, count(first), 1)
+	sendLongIncrements(t, first, 200, "{n}", noPrefix)
+	time.Sleep(1500 * time.Millisecond) // the library's timeout
+	first.Close()
+	if reply := count(second); reply == int64(2) {
+		bug.Errorf("the copy's first script ran again")
 	}
 }
 
