@@ -42,6 +42,15 @@ An overlay that only estimates cannot tell, so such writes wait until it follows
 **Replicas that differ already** have equal digests at `finalize`, unless their version counters differ. Seeding the digest with the whole state would stall every node for seconds at 50 million keys, and come after the restarts that destroy the right copy.
 So `verdict upgrade compare` reads all replicas at a backup's cut, which nodes of b01ab46a already keep.
 
+## What it costs the sale
+
+`results/current/measure.py ./verdict holds peak` on a quiet machine of 32 cores, with the commits before and after in turn. The difference is within the noise, which is about 5%, so a cost of 2% is neither shown nor ruled out.
+
+| Thousands a second | Before | After |
+|---|---|---|
+| `peak` | 2,899; 3,292; 3,200; 3,354; 3,526 | 3,392; 3,157; 3,307; 3,580; 3,625 |
+| `holds`, of one show | 226, 345, 328, 322, 379 | 317, 330, 324, 326, 344 |
+
 ## Why no check saw it
 
 The simulator's scans never took a second step, and the test of saved collections only dumped what it had loaded. Now scans have pages, and in the runs with collections two more replicas apply the log, of which one keeps loading snapshots.
