@@ -30,7 +30,7 @@ func runScript(t *Tx, args [][]byte, readOnly bool) value.Value {
 	keys, _ := syntax.ScriptKeys(args)
 	s := lua.Script{Source: args[1], Keys: args[keys.First : keys.Last+1], Args: args[keys.Last+1:], Seed: uint64(t.Time())<<24 ^ t.version()}
 	s.Unrevised, s.WithStruct = t.rules.Level.Old(), t.rules.Level >= cluster.CollectionLevel
-	s.WithMsgpack = t.rules.Level >= cluster.ListLevel
+	s.WithMsgpack, s.WithBatches = t.rules.Level >= cluster.ListLevel, t.rules.Level >= cluster.ScriptBatchLevel
 	switch { // the second argument tells the scripts of one transaction apart
 	case t.rules.Level >= cluster.MemberChargeLevel:
 		s.Seed ^= xxh3.HashSeed(t.id[:], t.scriptsRun)

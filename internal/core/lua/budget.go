@@ -4,9 +4,10 @@ import "time"
 
 // The limits of one write. The scripts of a transaction share them.
 const (
-	MaxSteps   = 500_000  // a step is about one operator, or 64 bytes of text
-	maxMemory  = 16 << 20 // bytes allocated, whether or not they are still in use
-	maxWritten = 4 << 20  // bytes of effects
+	MaxSteps   = 500_000   // a step is about one operator, or 64 bytes of text
+	maxExempt  = 1_500_000 // further steps, of compiling and of commands; see journal/481-steps-for-the-batches-of-job-queues.md
+	maxMemory  = 16 << 20  // bytes allocated, whether or not they are still in use
+	maxWritten = 4 << 20   // bytes of effects
 )
 
 // The limits of one script.
@@ -59,6 +60,7 @@ type Budget struct {
 	Pacer Pacer // or nil
 
 	steps, memory, written int
+	exempt                 int // of the steps, which do not count towards MaxSteps
 	checkAt                int // steps
 	draws                  int // of random numbers
 
@@ -82,7 +84,9 @@ func (b *Budget) Reset() {
 }
 
 // Steps returns how many have been charged, which is the same on every replica.
-func (b *Budget) Steps() int { return min(b.steps, MaxSteps) }
+func (b *Budget) Steps() int { return min(b.steps, b.limit()) }
+
+func (b *Budget) limit() int { return MaxSteps + b.exempt }
 
 // Draws returns how many random numbers the scripts have drawn.
 func (b *Budget) Draws() int { return b.draws }
@@ -98,7 +102,7 @@ func (b *Budget) stop(why string) {
 	if b.exceeded == "" {
 		b.exceeded = why
 	}
-	b.steps = MaxSteps + 1
+	b.steps = b.limit() + 1
 	panic(b)
 }
 
@@ -109,11 +113,22 @@ func (b *Budget) step(n int) {
 	}
 }
 
+// stepAside is step for compiling and for commands.
+func (t *thread) stepAside(n int) {
+	if t.withBatches && t.exceeded == "" {
+		t.exempt = min(t.exempt+n, maxExempt)
+	}
+	t.step(n)
+}
+
 func (b *Budget) check() {
-	if b.steps > MaxSteps {
+	switch over := b.steps > b.limit(); {
+	case over && b.exempt == maxExempt:
+		b.stop("it took over 2,000,000 steps with its commands")
+	case over:
 		b.stop("it took over 500,000 steps")
 	}
-	b.checkAt = min(b.steps+checkSteps, MaxSteps)
+	b.checkAt = min(b.steps+checkSteps, b.limit())
 	if b.Long() && b.Pacer != nil && !b.Pacer.MayGoOn() {
 		b.stop("it has to wait")
 	}
@@ -138,24 +153,25 @@ func (b *Budget) allocate(bytes int) {
 	b.step(1 + bytes/bytesPerStep)
 }
 
-func (b *Budget) charge(c Cost) {
-	b.written += c.Written
-	if b.written > maxWritten {
-		b.stop("it wrote over 4 MiB")
+func (t *thread) charge(c Cost) {
+	t.written += c.Written
+	if t.written > maxWritten {
+		t.stop("it wrote over 4 MiB")
 	}
-	b.step(c.Steps)
-	b.scan(c.Written)
+	t.stepAside(c.Steps)
+	t.scan(c.Written)
 }
 
 // load returns the program of a source. Its first use in a write is charged as if no cache had it.
-func (b *Budget) load(source []byte) *program {
+func (t *thread) load(source []byte) *program {
+	b := t.Budget
 	b.scan(len(source))
 	if p := b.programs[string(source)]; p != nil {
 		return p
 	}
 	cost := sourceSteps * len(source)
 	b.spared += cost // until the work is done
-	b.step(cost)
+	t.stepAside(cost)
 	p, cached := programs.get(source)
 	if !cached {
 		b.spared -= cost

@@ -53,6 +53,8 @@ type Script struct {
 	Unrevised bool
 	// WithStruct gives it the library struct, which scripts have from level 11. WithMsgpack gives it cmsgpack, from level 12.
 	WithStruct, WithMsgpack bool
+	// WithBatches gives it further steps for its source and its commands, from level 12.
+	WithBatches bool
 }
 
 // A thread is the state of one run.
@@ -64,6 +66,7 @@ type thread struct {
 	random                  uint64
 	unrevised               bool
 	withStruct, withMsgpack bool
+	withBatches             bool
 	line                    int
 	depth                   int      // of calls
 	words                   [][]byte // of the last command
@@ -78,14 +81,14 @@ func Run(s Script, host Host, budget *Budget) (reply value.Value) {
 	t := threads.Get().(*thread)
 	defer t.release()
 	t.Budget, t.host, t.random, t.unrevised = budget, host, s.Seed, s.Unrevised
-	t.withStruct, t.withMsgpack = s.WithStruct, s.WithMsgpack
+	t.withStruct, t.withMsgpack, t.withBatches = s.WithStruct, s.WithMsgpack, s.WithBatches
 	defer func() {
 		if cause := recover(); cause != nil {
 			reply = t.failure(cause)
 		}
 	}()
 	t.step(runSteps)
-	p := budget.load(s.Source)
+	p := t.load(s.Source)
 	if p.err != nil {
 		return errorReply(p.err.Error())
 	}

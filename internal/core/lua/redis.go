@@ -63,7 +63,7 @@ func (a arguments) command() value.Value {
 	if len(a.values) == 0 {
 		return value.ErrorOf("ERR Please specify at least one argument for this redis lib call")
 	}
-	a.step(commandSteps + 2*len(a.values))
+	a.stepAside(commandSteps + 2*len(a.values))
 	a.words, a.text = a.words[:0], a.text[:0]
 	for _, v := range a.values {
 		var word string

@@ -39,6 +39,7 @@ const (
 	MemberChargeLevel Level = 12 // a range is charged for the members that it yields; ZSCAN's cursor names its collection
 	DigestLevel       Level = 12 // entries, decided writes and snapshots have digests of the state
 	OutboxIDLevel     Level = 12 // no command may use up the IDs of an outbox
+	ScriptBatchLevel  Level = 12 // scripts have further steps for their sources and their commands
 	NamedGroupLevel   Level = 12 // CANCEL, FATE and TERM take GROUP
 	LeadLevel         Level = 12 // entries, snapshots and messages can narrow the lead of IDs
 
