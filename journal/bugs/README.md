@@ -677,3 +677,4 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [shop-5. Stale steps in the manual](shop-5-stale-steps-in-the-manual.md)
 - [ci-2. A sender that pauses makes two pipelines, and its copy runs again](ci-2-a-pause-makes-two-pipelines.md) **open**
 - [chart-1. A rollback of the chart can found an empty cluster](chart-1-a-rollback-can-found-a-cluster.md) **open**
+- [core9-4. With `id-lead` lowered, a proxy's stale date had plain writes refused](core9-4-a-stale-date-refused-plain-writes.md)

@@ -165,8 +165,8 @@ func (b *Batch) endSingle(report Report, body []byte) {
 	case r.Kind == request.Read:
 		r.Rejected = report.Rejected
 		b.finishRead(r, committed, body)
-	case r.ID.IsZero() && report.Reason == outcome.Cancelled:
-		// A node has voided the proxy's own ID. Another is tried, if the write's lease allows.
+	case r.ID.IsZero() && (report.Reason == outcome.Cancelled || report.Status == outcome.Ahead && report.Unapplied):
+		// A node has voided the proxy's own ID, or its date was stale. Another is tried, if the write's lease and time allow.
 		b.line.done(0)
 		return
 	default:
