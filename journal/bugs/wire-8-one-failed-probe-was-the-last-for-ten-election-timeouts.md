@@ -6,7 +6,7 @@
 
 **Cause.** A probe made during the cut failed, and new writes went into connections that waited for TCP to retransmit.
 
-**Fix.** A probe that could open no connection is followed by another after 2 s, as at the default timeout. One that is still shaking hands is not.
+**Fix.** A probe that has ended may be followed by another 2 s after its start, as at the default timeout. The first try allowed that only after a failure. The find's script still showed the bug then, since a probe that had succeeded barred the next cut's.
 
 **Cost.** While the network is down, one connection is tried each 2 s at any timeout.
 

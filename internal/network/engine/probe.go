@@ -19,9 +19,8 @@ import (
 // A prober is the monitor's record of its latest probe.
 type prober struct {
 	client *Client
-	due    settle.Time // no probe starts before this
-	retry  settle.Time // or before this, if the latest could open no connection
-	failed atomic.Bool
+	due    settle.Time        // no probe starts before this
+	ended  atomic.Bool        // it is no longer shaking hands, which may take until giveUpAfter
 	cancel context.CancelFunc // nil once it has been called
 }
 
@@ -39,7 +38,7 @@ func (p *prober) poll(now settle.Time, d *directory, view settle.View) {
 		}
 		return
 	}
-	waits := now < p.due && (now < p.retry || !p.failed.Load())
+	waits := now < p.due || p.due != 0 && !p.ended.Load()
 	if waits || slices.ContainsFunc(d.nodes, func(n *node) bool { return n.opening.Load() > 0 }) {
 		return
 	}
@@ -50,14 +49,12 @@ func (p *prober) poll(now settle.Time, d *directory, view settle.View) {
 		}
 		if stalled := n.stalledConns(now, timeout); len(stalled) > 0 {
 			ctx, cancel := context.WithTimeout(p.client.ctx, p.client.giveUpAfter())
-			p.due, p.cancel = now+p.client.giveUpAfter(), cancel
-			p.retry = now + leastGiveUp
-			p.failed.Store(false)
+			p.due, p.cancel = now+leastGiveUp, cancel
+			p.ended.Store(false)
 			go func() {
+				defer p.ended.Store(true)
 				defer cancel()
-				if !n.probe(ctx, stalled, now) {
-					p.failed.Store(true)
-				}
+				n.probe(ctx, stalled, now)
 			}()
 			return
 		}
@@ -101,7 +98,7 @@ func (c *conn) silentSince(t settle.Time) bool {
 
 // probe greets n on a new connection. If n answers there and on no other, it closes all that were open.
 // Those that owe nothing have died with the rest, and each would take a further probe to find.
-func (n *node) probe(ctx context.Context, stalled []*conn, began settle.Time) (opened bool) {
+func (n *node) probe(ctx context.Context, stalled []*conn, began settle.Time) {
 	client := n.client
 	var old []*conn
 	for i := range n.conns {
@@ -115,7 +112,7 @@ func (n *node) probe(ctx context.Context, stalled []*conn, began settle.Time) (o
 	addrs, _ := client.addrsFor(n)
 	s, err := open(ctx, addrs[0], &o)
 	if err != nil {
-		return false
+		return
 	}
 	go s.Close() // closing TLS can block
 
@@ -123,16 +120,15 @@ func (n *node) probe(ctx context.Context, stalled []*conn, began settle.Time) (o
 	select {
 	case <-time.After(client.electionTimeout() / 2):
 	case <-ctx.Done():
-		return true
+		return
 	}
 	heard := n.reading.Load() > 0 || settle.Time(n.heard.Load()) > began
 	if heard || !slices.ContainsFunc(stalled, func(c *conn) bool { return c.silentSince(began) }) {
-		return true
+		return
 	}
 	for _, c := range old {
 		if settle.Time(c.moved.Load()) <= began {
 			go c.socket.Close()
 		}
 	}
-	return true
 }
