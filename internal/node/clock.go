@@ -17,6 +17,7 @@ type clock struct {
 	elapsed, running time.Duration
 	work             workClock
 	uptime           uptime.Cache
+	slew             uptime.Slew
 }
 
 // read returns the time, and the clocks of [world.Now] that need no other node. It is called at least once a tick, so a much longer
@@ -27,10 +28,11 @@ func (c *clock) read(settings *world.Settings) (time.Time, world.Now) {
 	defer c.mu.Unlock()
 	t, tick := time.Now(), settings.Tick()
 	elapsed := t.Sub(c.started)
+	slewed := c.slew.Gained(t) // first, so that the two clocks are read together
 	worked := min(c.work.lap(elapsed, tick), settings.ElectionTimeout)
 	c.running += min(elapsed-c.elapsed, max(2*tick, worked))
 	c.elapsed = elapsed
-	return t, world.Now{Running: c.running, Elapsed: elapsed, Wall: t.UnixMilli(), Uptime: c.uptime.Millis(t)}
+	return t, world.Now{Running: c.running, Elapsed: elapsed, Wall: t.UnixMilli(), Uptime: c.uptime.Millis(t), Slewed: slewed}
 }
 
 // A workClock tells how much processor time the process uses.

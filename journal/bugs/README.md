@@ -678,3 +678,4 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [ci-2. A sender that pauses makes two pipelines, and its copy runs again](ci-2-a-pause-makes-two-pipelines.md) **open**
 - [chart-1. A rollback of the chart can found an empty cluster](chart-1-a-rollback-can-found-a-cluster.md) **open**
 - [core9-4. With `id-lead` lowered, a proxy's stale date had plain writes refused](core9-4-a-stale-date-refused-plain-writes.md)
+- [K14. A time daemon could end holds early](K14-a-time-daemon-ended-holds-early.md)

@@ -32,10 +32,10 @@ type Stopwatch struct {
 // NewStopwatch returns the stopwatch of a replica that holds nothing yet.
 func NewStopwatch(now *world.Now) *Stopwatch { return &Stopwatch{now: now, sinceBoot: now.Boot != 0} }
 
-// steady reads a clock that nobody can set, and says by how much it may have been rounded down.
+// steady reads a clock that nobody can set or speed up, and says by how much it may have been rounded down.
 func (s *Stopwatch) steady() (now, rounding time.Duration) {
 	if s.sinceBoot {
-		return time.Duration(s.now.Uptime) * time.Millisecond, time.Millisecond
+		return time.Duration(s.now.Uptime)*time.Millisecond - s.now.Slewed, time.Millisecond
 	}
 	return s.now.Elapsed, 0
 }

@@ -105,3 +105,18 @@ func TestATrimmedLogStillNamesItsLastStamp(t *testing.T) {
 		t.Errorf("the report names %+v", got)
 	}
 }
+
+func TestTheStopwatchLeavesOutWhatADaemonAddsToTheClock(t *testing.T) {
+	now := &world.Now{Boot: 1, Uptime: 50_000, Slewed: 3 * time.Second}
+	s := holdingLastEntry(now)
+	start := s.Now()
+	now.Uptime, now.Slewed = now.Uptime+13_000, now.Slewed+time.Second
+	if got := s.Now() - start; got != 12_000 {
+		t.Errorf("it has gained %d ms in 12 s", got)
+	}
+	next := holdingLastEntry(&world.Now{Boot: 1, Uptime: now.Uptime + 500})
+	next.Load(s.Save())
+	if got := next.Now() - start; got > 12_500 || got < 12_498 {
+		t.Errorf("in the next process, half a second later, it has gained %d ms", got)
+	}
+}

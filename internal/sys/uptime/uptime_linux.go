@@ -40,3 +40,10 @@ func sinceBoot() time.Duration {
 	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &now) // if it fails, Boot is zero
 	return time.Duration(now.Nano())
 }
+
+// rawClock reads a monotonic clock that no daemon adjusts.
+func rawClock() (_ time.Duration, ok bool) {
+	var now unix.Timespec
+	err := unix.ClockGettime(unix.CLOCK_MONOTONIC_RAW, &now)
+	return time.Duration(now.Nano()), err == nil
+}

@@ -8,3 +8,5 @@ import "time"
 func Boot() uint64 { return 0 }
 
 func sinceBoot() time.Duration { return 0 }
+
+func rawClock() (_ time.Duration, ok bool) { return 0, false }
