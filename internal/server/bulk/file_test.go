@@ -73,3 +73,30 @@ func TestADoubtfulFileIsRefusedWithTheCause(t *testing.T) {
 		}
 	}
 }
+
+func TestTheCheckRefusesWhatTheClusterWould(t *testing.T) {
+	largest := strings.Repeat("m", 1<<20)
+	for _, c := range []struct{ kind, value, want string }{
+		{"stream", `[["XGROUP CREATE","pay","0"],["XADD","*","seat","A1"]]`, "would refuse it"},
+		{"stream", `[["XADD","2-1","seat","A1"],["XADD","1-1","seat","A2"]]`, "would refuse it"},
+		{"stream", `[["XTRIM","MAXLEN","5"]]`, "do not make the key"},
+		{"set", `["` + largest + `"]`, "would refuse it"},
+		{"list", `["a","` + largest + `"]`, "would refuse it"},
+		{"zset", `{"` + largest + `":1}`, "would refuse it"},
+		{"string", `"` + largest + `"`, `a 0s [{"SET"`},
+		{"stream", `[["XADD","*"` + strings.Repeat(`,"f","v"`, 5000) + `]]`, `a 0s [{"XADD"`},
+	} {
+		if got := contents(t, `{"key":"a","type":"`+c.kind+`","value":`+c.value+`}`); !strings.Contains(got, c.want) {
+			t.Errorf("the %s %.80s gives %.200q, and not %q", c.kind, c.value, got, c.want)
+		}
+	}
+}
+
+func BenchmarkCheckOfAStream(b *testing.B) {
+	r := record{key: "a", steps: []step{{"XADD", []string{"*", "seat", "A1"}}}}
+	for b.Loop() {
+		if err := r.check(); err != nil {
+			b.Fatal(err)
+		}
+	}
+}

@@ -5,15 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyhoe/verdict/client"
-	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
 // A Load writes a file's keys, a window at a time. Set all of its exported fields but Counts.
@@ -23,6 +20,7 @@ import (
 //     If that ID has expired instead, the record may only create its key.
 //  3. The bookmark changes only if it is as this run last saw it, so of two runs at once, one stops.
 //  4. A key appears whole, or not at all.
+//  5. The bookmark names a draft before that is begun, so a run that fails deletes it, or else the next does.
 type Load struct {
 	File    *File
 	To      *client.Client
@@ -66,6 +64,9 @@ func (l *Load) Run(ctx context.Context) (err error) {
 		l.mark.place = place{}
 	}
 	if l.undo, err = l.beginUndo(ctx); err != nil {
+		return err
+	}
+	if err := l.dropDrafts(ctx); err != nil {
 		return err
 	}
 	l.Counts.Carts = len(l.undo.awaited)
@@ -187,7 +188,12 @@ func (l *Load) countGone(ctx context.Context, keys []string) error {
 }
 
 // write returns nil once all of w is done.
-func (l *Load) write(ctx context.Context, w window) error {
+func (l *Load) write(ctx context.Context, w window) (err error) {
+	defer func() {
+		if err != nil {
+			_ = l.dropDrafts(ctx) // or else the next run does
+		}
+	}()
 	for _, e := range w.left() {
 		if l.undo.leavesOut(e.record) {
 			l.finish(e, false)
@@ -233,36 +239,6 @@ func (l *Load) prepare(ctx context.Context, w window) error {
 		}
 	}
 	return l.Pace.wait(ctx, cost)
-}
-
-var tagsBySlot = sync.OnceValue(cluster.TagsBySlot)
-
-// draftLife lets the draft of a load that was killed go away.
-const draftLife = 24 * time.Hour
-
-// writeDraft builds a large collection in pieces, under another name.
-func (l *Load) writeDraft(ctx context.Context, e *entry) error {
-	if e.draft != "" {
-		return nil
-	}
-	e.draft = fmt.Sprintf("verdict/load:%x:{%s}", rand.Uint64(), tagsBySlot()[cluster.Slot([]byte(e.key))])
-	how := replace
-	for _, piece := range batches(e.steps, func(s step) (string, size) { return "", s.size() }) {
-		if err := l.Pace.wait(ctx, (&record{steps: piece}).size().cost()); err != nil {
-			return err
-		}
-		var s script
-		s.add(e.draft, how, append(commandsOn(e.draft, piece), expire(e.draft, draftLife)))
-		o, err := settle(ctx, l.To, s.command())
-		if err != nil {
-			return err
-		}
-		if !slices.Equal(o.Reply().Body, []byte{written}) {
-			return errors.New("its draft has been deleted meanwhile")
-		}
-		how = extend
-	}
-	return nil
 }
 
 // send reports whether every write has a verdict.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -66,12 +67,11 @@ func (r *record) size() size {
 	return n
 }
 
-// maxWords is the most in one step, which a script must unpack.
-const maxWords = 4001
+// isWide reports whether s has too many arguments for a script to unpack.
+func (s step) isWide() bool { return len(s.args) > 4001 }
 
 // check refuses what the cluster would, so that a bad file writes nothing.
 func (r *record) check() error {
-	const longName = 256 // counts towards a member's size
 	switch {
 	case r.key == "":
 		return errors.New("the key is empty")
@@ -82,14 +82,18 @@ func (r *record) check() error {
 	case len(r.steps) == 0:
 		return errors.New("the collection is empty")
 	}
+	isLarge := false
 	for _, s := range r.steps {
-		largest := 0
-		for _, arg := range s.args {
-			largest = max(largest, len(arg))
+		switch {
+		case slices.ContainsFunc(s.args, func(arg string) bool { return len(arg) > command.MaxValue }):
+			return errors.New("a value is over 1 MiB")
+		case s.isWide() && s.name != "XADD":
+			return fmt.Errorf("an %s has over 4,000 arguments; divide it", s.name)
 		}
-		if largest > command.MaxValue || s.size().bytes > command.MaxValue+longName || len(s.args) > maxWords {
-			return errors.New("a value is over 1 MiB, or an entry has over 2,000 fields")
-		}
+		isLarge = isLarge || !s.size().within(oneWrite)
+	}
+	if isLarge || slices.Contains(streamSteps, r.steps[0].name) { // the steps of any other cannot fail
+		return r.rehearse()
 	}
 	return nil
 }

@@ -26,7 +26,10 @@ type entry struct {
 	draft string // where a large collection has been built
 }
 
-func (e *entry) isLarge() bool { return len(e.steps) > 1 && !e.size().within(oneWrite) }
+// isLarge reports whether r needs a draft.
+func (r *record) isLarge() bool {
+	return len(r.steps) > 1 && !r.size().within(oneWrite) || r.steps[0].isWide()
+}
 
 func (e *entry) addTo(s *script, mayReplace bool) {
 	how, commands := ifAbsent, [][]string{{"RENAME", e.draft, e.key}, {"PERSIST", e.key}}
@@ -71,6 +74,7 @@ type place struct {
 	States   string    `json:"states,omitempty"` // of the window's
 	Date     int64     `json:"date,omitempty"`   // of the IDs of its batches, or 0 if none is open
 	Seed     uint64    `json:"seed,omitempty"`   // of those
+	Drafts   []string  `json:"drafts,omitempty"` // of the window's
 	Keeps    bool      `json:"keeps,omitempty"`  // a run without --replace has taken part
 	Finished time.Time `json:"finished,omitzero"`
 }

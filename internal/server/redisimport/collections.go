@@ -80,7 +80,7 @@ func Steps(read func(name string, args ...string) (client.Value, error), kind st
 		reply, err := read(name, args...)
 		return asInRESP2(reply), err
 	}
-	return walkThrough(from, kind, func(s step) error {
+	return walkAnySize(from, kind, func(s step) error {
 		if s.idle != "" {
 			s.args = append(s.args, "IDLE", s.idle)
 		}

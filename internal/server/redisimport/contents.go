@@ -58,6 +58,16 @@ const (
 
 // walkThrough passes visit the steps of a collection. If that ends meanwhile, they are only some, and there may be an error.
 func walkThrough(from store, kind string, visit func(step) error) error {
+	return walkAnySize(from, kind, func(s step) error {
+		if s.isTooLarge() {
+			return errLargeMember
+		}
+		return visit(s)
+	})
+}
+
+// walkAnySize is walkThrough that passes on steps that an import cannot write.
+func walkAnySize(from store, kind string, visit func(step) error) error {
 	w := &walk{from: from, visit: visit, count: firstPage}
 	walkers[kind](w)
 	return w.err
@@ -98,13 +108,13 @@ func sizeOf(reply any) int {
 
 var errLargeMember = errors.New("a member is over 1 MiB, or an entry has over 2,000 fields")
 
-func (w *walk) emit(s step) {
+func (s step) isTooLarge() bool {
 	const longName = 256 // counts towards a member's size
-	switch {
-	case w.err != nil:
-	case len(s.args) > maxWords+1 || s.size() > command.MaxValue+longName || slices.ContainsFunc(s.args, func(arg string) bool { return len(arg) > command.MaxValue }):
-		w.err = errLargeMember
-	default:
+	return len(s.args) > maxWords+1 || s.size() > command.MaxValue+longName || slices.ContainsFunc(s.args, func(arg string) bool { return len(arg) > command.MaxValue })
+}
+
+func (w *walk) emit(s step) {
+	if w.err == nil {
 		w.err = w.visit(s)
 	}
 }
