@@ -346,3 +346,5 @@ Models wrote and checked all of it. An entry describes the code of its time, and
 - [419. One log gives one state](419-one-log-gives-one-state.md)
 - [418b. The recovered work, and level 12](418b-the-recovered-work-and-level-12.md)
 - [470. Tools that cannot know](470-tools-that-cannot-know.md)
+- [480. Undoing a show with carts](480-undoing-a-show-with-carts.md)
+- [481. Steps for the batches of job queues](481-steps-for-the-batches-of-job-queues.md)

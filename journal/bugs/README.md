@@ -679,3 +679,10 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [chart-1. A rollback of the chart can found an empty cluster](chart-1-a-rollback-can-found-a-cluster.md) **open**
 - [core9-4. With `id-lead` lowered, a proxy's stale date had plain writes refused](core9-4-a-stale-date-refused-plain-writes.md)
 - [K14. A time daemon could end holds early](K14-a-time-daemon-ended-holds-early.md)
+- [ops9-2. Each interrupted load left a draft, until the group was full](ops9-2.md)
+- [ops9-3. After a show's undo, half sold carts answered `sold`](ops9-3.md)
+- [ops9-4. The undo of an interrupted `delete` refunded a cart twice](ops9-4.md)
+- [ops9-5. `load` passed lines that the cluster refuses, and `restore --tag` refused a show for one wide entry](ops9-5.md)
+- [ops9-7. A refund between a show's deletion and its undo was lost](ops9-7.md)
+- [conn9-1. About 700 due jobs stopped a BullMQ queue for good](conn9-1.md)
+- [conn9-2. BullMQ ran a job that had succeeded again, and then called it failed](conn9-2.md)
