@@ -87,6 +87,9 @@ func (s conformance) deletedShow(t *testing.T) {
 				}
 			}
 			again := "cart @ {@:" + show + "}:1 {@:floor}=2 -> sold\npool {@:floor} -> 2 2 0\n"
+			// The record's note shows that the cart was deleted. Once that has expired, the other notes must do.
+			expectStory(t, name, d, strings.ReplaceAll(again, "sold", "refused"))
+			same(t, s.witness.Del(bounded(t), "verdict/cart:"+name+":"+listOf(name)).Won(), true)
 			expectStory(t, name, d, again+again)
 			// Without its note, the part may as well have been lost.
 			same(t, s.witness.Del(bounded(t), note).Won(), true)

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** TestClientsOfAllLanguagesWorkTogether, for a cart of which one show was deleted.
+**Test.** TestClientsOfAllLanguagesWorkTogether, for a cart of which one show was deleted. Since [shop-2](shop-2-a-deleted-cart-was-called-void.md), that test first expects a refusal. It then deletes the record's note too, and makes all its earlier checks.
