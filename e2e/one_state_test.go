@@ -187,20 +187,15 @@ func withADifferingReplica(t *testing.T) (o operator, odd *local.Node, sold []st
 func TestAClusterOfLevel11WhoseReplicasDifferUpgradesWithoutALoss(t *testing.T) {
 	o, odd, sold := withADifferingReplica(t)
 	ty := o.tally()
-	replace := func(n *local.Node) {
-		must(t, n.Wipe())
-		o.startWith(binary(t), n)
-		o.expectOneState()
-	}
-	replace(odd)
+	must(t, odd.Wipe())
+	o.startWith(binary(t), odd)
+	o.expectOneState()
 	for _, n := range o.Nodes() {
 		if n == odd {
 			continue
 		}
 		o.roll(binary(t), n)
-		if strings.Contains(n.Tail(100), ambiguousWarning) {
-			replace(n)
-		}
+		o.expectOneState()
 		ty.advance()
 	}
 	o.expectOneState()

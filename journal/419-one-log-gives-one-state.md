@@ -18,6 +18,13 @@ Such an entry can be *ambiguous*: the leader that answered the clients had leave
 | …and always one read more | 12, 12, 10 | A wrong guess: I took the forecast's margin for less than one read. It is up to 43 bytes a read, and an entry has over 200. |
 | **…and as far as that margin allows** | 0 in 11 runs | Chosen. A few writes of each sequence may run twice. A twelfth run did not come up, and its logs were not kept. |
 
+**A guess is not good enough for an upgrade.** A model that tested this change showed both of its failures. With four clients or with scripts, sequences have no decided part to go by, and about 1% of such writes were still lost.
+And a write that ran twice left a set's count wrong, where b01ab46a had replayed rightly, since it had loaded no rows. My upgrade step, to replace a node whose log warned, was only a warning. So:
+
+- A state that has loaded no rows does just what b01ab46a did.
+- **A starting node whose replay was ambiguous asks the others.** If the group has a leader and a healthy majority without it, it sets its replica aside like one that cannot be read, and fetches their state. That state was never replayed, or has come from one that was not. Both of the model's scripts then lose nothing.
+- Only a group that is down as a whole, or has one replica, is left with the guess. So is an archive.
+
 A script that is logged whole has nearly always succeeded in the forecast, since an error is short enough to be decided. So at level 11 limits go by the least charge. A draw's seed goes by the replica's own leaves, which is the best guess that there is.
 
 A write that runs twice, or another draw, can make a later decided `DEL` meet no key. b01ab46a stops there, at every replica. A replica that has met an ambiguous entry now passes over such an effect, which is the way back for those groups.
@@ -54,4 +61,5 @@ So `verdict upgrade compare` reads all replicas at a backup's cut, which nodes o
 ## Why no check saw it
 
 The simulator's scans never took a second step, and the test of saved collections only dumped what it had loaded. Now scans have pages, and in the runs with collections two more replicas apply the log, of which one keeps loading snapshots.
+That check first compared the transcripts of resent sequences too, which no snapshot holds, and so failed 4 of 300 seeds wrongly.
 With the bug planted, 5 of 150 seeds catch it. TestOneLogGivesOneState does the like with large sets, long sequences, `MULTI`, `WATCH` and scripts, at both levels.

@@ -686,3 +686,4 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [ops9-7. A refund between a show's deletion and its undo was lost](ops9-7.md)
 - [conn9-1. About 700 due jobs stopped a BullMQ queue for good](conn9-1.md)
 - [conn9-2. BullMQ ran a job that had succeeded again, and then called it failed](conn9-2.md)
+- [twins10-1. An upgrade guessed at old entries](twins10-1-an-upgrade-guessed-at-old-entries.md) **limit**

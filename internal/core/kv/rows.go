@@ -27,6 +27,9 @@ type Row struct {
 	Key, Value []byte
 }
 
+// RowsLoaded reports whether a snapshot has given s rows, so that its tree has other leaves than the log alone gives. It differs between replicas.
+func (s *State) RowsLoaded() bool { return s.rowsLoaded }
+
 // Rank implements [Order].
 func (s *State) Rank(p effect.Position) int { return s.keys.order.rank(p) }
 

@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"github.com/tallyhoe/verdict/internal/core/eval"
+	"github.com/tallyhoe/verdict/internal/core/kv"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/effect"
@@ -16,9 +17,10 @@ import (
 
 // oldRoom says how much room the current entry has left for sequences, if its overcharge counts.
 //
-// The leader that answered the clients had leaves of its own. But the log shows how far it foresaw a sequence to go: up to the last
+// Unless a snapshot has given it rows, a state has the leaves of every replica that has never restarted, and does just what those did.
+// Otherwise it can only guess at the leaves of the leader that answered the clients. The log shows how far it foresaw a sequence to go: up to the last
 // decided part. The next read did not fit its forecast, which bounds the room that it really had there. So a sequence goes
-// as far as that room allows, or as it would in b01ab46a if that is further. A part may then run twice, but is not lost.
+// as far as that room allows, or as it would in b01ab46a if that is further. A part then rather runs twice than not at all.
 type oldRoom struct {
 	taken     eval.Overcharge
 	ambiguous bool // the entry is
@@ -31,9 +33,9 @@ type oldRoom struct {
 // readMargin is by how much a forecast may overrate one read.
 const readMargin = command.ItemOverhead + value.Overhead
 
-func (r *oldRoom) beginSequence(w command.Write, level cluster.Level) {
+func (r *oldRoom) beginSequence(w command.Write, s *kv.State) {
 	r.foreseen, r.leaders = 0, math.MaxInt
-	if !overcharges(level) {
+	if !overcharges(s.Rules().Level) || !s.RowsLoaded() {
 		return
 	}
 	for i, p := range w.Parts() {

@@ -229,13 +229,22 @@ func oldSequence(foreseen, all int) command.Write {
 
 func TestAnOldSequenceGoesAsFarAsItsLeaderForesaw(t *testing.T) {
 	const all = 400
+	loads := false
 	sold := func(foreseen int) (n int, res Result) {
 		s := withASet(cluster.CollectionLevel)
+		if loads {
+			s.Machine = reloaded(t, s.Machine)
+		}
 		s.append(s.entry(oldSequence(foreseen, all)))
 		res = s.Apply(s.log[len(s.log)-1])
 		fmt.Sscan(string(s.KV.Get([]byte("{t}sold")).Value), &n)
 		return n, res
 	}
+	lived, _ := sold(0)
+	if got, _ := sold(lived); got != lived {
+		t.Errorf("a state that has loaded no rows sold %d, and its release %d", got, lived)
+	}
+	loads = true
 	own, res := sold(0)
 	if own == 0 || own > all-20 || !res.Ambiguous {
 		t.Fatalf("by its own leaves the replica sold %d, with %+v", own, res)

@@ -63,6 +63,9 @@ func (r *Replay) Apply(e *raftpb.Entry, settled uint64) {
 	r.kept = append(r.kept, e)
 }
 
+// Ambiguous reports whether some entry so far was; see [Result].
+func (r *Replay) Ambiguous() bool { return r.machine.MetAmbiguous }
+
 // Result returns how far the state has come, and the entries that were kept.
 func (r *Replay) Result() (*disk.Replayed, []*raftpb.Entry) {
 	m := &r.machine

@@ -257,7 +257,7 @@ func (m *Machine) perform(id outcome.ID, w command.Write, at outcome.Position) (
 	var items command.Items
 	var responses [][]byte
 	transcript, room := make(command.Transcript, 0, len(w)), 0
-	m.oldRoom.beginSequence(w, m.KV.Rules().Level)
+	m.oldRoom.beginSequence(w, m.KV)
 	for i, p := range w.Parts() {
 		left := m.KV.RoomForItems()
 		if p.Query == nil {

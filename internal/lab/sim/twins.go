@@ -62,7 +62,10 @@ func deedOf(m *machine.Machine, e *raftpb.Entry) string {
 	}
 	text := fmt.Appendf(nil, "digest %x, metered %d, room %d, differs %v", m.KV.Digest(), res.Work.Metered, m.KV.RoomForItems(), res.Differs)
 	for _, o := range res.Outcomes {
-		text = fmt.Appendf(text, "; %v %x %x", o, xxh3.Hash(m.KV.Response(o)), xxh3.Hash(m.KV.Transcript(o)))
+		text = fmt.Appendf(text, "; %v %x", o, xxh3.Hash(m.KV.Response(o)))
+		if o.Position.Index == e.GetIndex() { // no snapshot holds the transcript of an earlier entry, which a resend may ask for
+			text = fmt.Appendf(text, " %x", xxh3.Hash(m.KV.Transcript(o)))
+		}
 	}
 	return string(text)
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"github.com/tallyhoe/verdict/internal/core/disk"
@@ -188,4 +189,24 @@ func (r *recovery) bringBack(replicas []Replica, groups map[cluster.GroupID]wal.
 		replicas[i].State = whole.Head.State
 	}
 	return nil
+}
+
+var errAmbiguous = errors.New("its log has an entry of level 11 that may have done something else when it was first applied")
+
+// mistrustGuesses drops the states that [Options.HeldElsewhere] names.
+func (r *recovery) mistrustGuesses() {
+	var groups []cluster.GroupID
+	for g, l := range r.snapshots {
+		if l.state != nil && l.played.replay != nil && l.played.replay.Ambiguous() {
+			groups = append(groups, g)
+		}
+	}
+	if len(groups) == 0 || r.opts.HeldElsewhere == nil {
+		return
+	}
+	for _, g := range r.opts.HeldElsewhere(groups) {
+		l := r.snapshots[g]
+		l.discard()
+		l.damage, l.played = errAmbiguous, playback{}
+	}
 }

@@ -79,6 +79,7 @@ func (r *recovery) run() (replicas []Replica, err error) {
 	if err := r.inspect(); err != nil {
 		return nil, err
 	}
+	r.mistrustGuesses()
 	if err := r.coverFullLog(); err != nil {
 		return nil, err
 	}
@@ -239,7 +240,7 @@ func (r *recovery) reconcile(id cluster.GroupID, f *wal.Found, logDamaged bool) 
 	known := f.Head.Aside != 0 && f.Head.Snapshot == 0 && f.Log.Len == 0 && !logDamaged
 	unrecorded := l.replica > f.Head.State.Replica
 	replica, loss := combine(id, f, l, logDamaged)
-	unreadable := vfs.Unreadable(l.damage)
+	unreadable := vfs.Unreadable(l.damage) || l.damage == errAmbiguous
 	if l.state != nil {
 		r.snapshotSet.note(l.owner, snapshotFile{l.meta.Index, l.size, l.chain})
 	} else if unreadable {

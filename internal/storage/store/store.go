@@ -40,6 +40,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/core/disk"
 	"github.com/tallyhoe/verdict/internal/core/kv"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/storage/syncmark"
 	"github.com/tallyhoe/verdict/internal/storage/vfs"
 	"github.com/tallyhoe/verdict/internal/storage/wal"
@@ -72,6 +73,10 @@ type Options struct {
 	// Accept, if set, may refuse the directory before Open changes it. It can read the
 	// small files, and is told whether there is any replica, tombstone or retired replica.
 	Accept func(readFile func(name string) ([]byte, error), used bool) error
+
+	// HeldElsewhere, if set, is given the groups whose replay has met an ambiguous entry. It returns those that serve without this
+	// node. Their replicas are set aside like ones that cannot be read, and so get their data from a replica that did not have to guess.
+	HeldElsewhere func([]cluster.GroupID) []cluster.GroupID
 }
 
 // A Replica is what a Store holds of one group at a start.
