@@ -17,7 +17,9 @@ func TestALoadThatIsStoppedLeavesNoDraftBehind(t *testing.T) {
 	o := operate(t, local.Config{Nodes: 1, Groups: 1})
 	c := dial(t, o.Addrs()[0])
 	file := saved(t, `{"key": "{gig}:queue", "type": "list", "value": [0`+strings.Repeat(",1", 9999)+`]}`)
-	drafts := func() int { return len(c.served("SCAN", 0, "MATCH", "verdict/load:*}", "COUNT", 1000).([]any)[1].([]any)) }
+	drafts := func() int {
+		return len(c.served("SCAN", 0, "MATCH", "verdict/load:*}", "COUNT", 1000).([]any)[1].([]any))
+	}
 	interrupt := func(signal syscall.Signal) {
 		cmd, err := o.Command(bounded(t), "load", file, "--rate", "50")
 		must(t, err)
