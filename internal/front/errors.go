@@ -54,6 +54,14 @@ func OfOneCopy(err syntax.Failure) syntax.Failure {
 	}
 }
 
+// OfAttempt is [OfOneCopy] for a REQ, whose client knows that every code but these speaks of one attempt.
+func OfAttempt(err syntax.Failure) syntax.Failure {
+	if code, _, _ := strings.Cut(string(err), " "); code == "ERR" || code == "CROSSSLOT" {
+		return OfOneCopy(err)
+	}
+	return err
+}
+
 // worded returns the reply for a call that was not run.
 func (k *Call) worded(err syntax.Failure) syntax.Failure {
 	if k.once {

@@ -58,7 +58,11 @@ func VerdictForm(dst []byte, k *Call) []byte { return appendVerdict(dst, k, k.Re
 
 func appendVerdict(dst []byte, k *Call, r *request.Request) []byte {
 	if r.Rejected != nil {
-		return wording.AppendFailure(dst, k.proxyFailure(r))
+		why := k.proxyFailure(r)
+		if syntax.NeedsFinalize(why) && !r.FailFast { // another node may know of a higher level, and have run an earlier attempt
+			why = OfAttempt(why)
+		}
+		return wording.AppendFailure(dst, why)
 	}
 	start := func(fields int) []byte {
 		return resp.AppendBulk(resp.AppendArray(dst, 1+fields), r.Outcome.Status.String())

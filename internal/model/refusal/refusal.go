@@ -57,7 +57,7 @@ var All = []Refusal{
 	{"EXECABORT", "The [transaction](#transactions) was discarded", NotThisCopy, Mended},
 	{"IDAHEAD", "The ID is dated too far ahead of the group's clock: by default, over a minute", NotThisCopy, Mended},
 	{"NOTREADY", "The node or proxy is starting, stopping, [full](connections.md#back-pressure) or without a leader; or a plain write at a node was [late](#late-writes) or [cancelled](#a-backlog-after-an-election)", NotThisCopy, Again},
-	{"COPYREFUSED", "A write with [`ONCE`](#once) could not be begun, or a plain one [repeats an abandoned pipeline](#late-writes)", NotThisCopy, SameID},
+	{"COPYREFUSED", "A write with [`ONCE`](#once) or `REQ` could not be begun, or a plain one [repeats an abandoned pipeline](#late-writes)", NotThisCopy, SameID},
 	{"UNKNOWN", "The node or proxy is cut off; the write may still take effect later", Perhaps, SameID},
 	{"UNFINISHED", "A [`FLUSHDB`](proxy.md#a-program-written-for-one-redis) may have deleted only some keys", Perhaps, Again},
 	{"EXPIRED", "The ID is older than the group remembers, or its outcome may have been lost in a restore or a lossy recovery; it never runs later", Perhaps, Never},

@@ -2,6 +2,7 @@ package api
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/model/refusal"
+	"github.com/tallyhoe/verdict/internal/model/request"
 	"github.com/tallyhoe/verdict/internal/model/syntax"
 )
 
@@ -25,10 +27,10 @@ func (c *client) last(commands ...string) (reply string) {
 // Each form of write meets each state of a connection or a node in which it cannot run.
 func TestNoCopyOfACommittedWriteIsToldThatNoneHasRun(t *testing.T) {
 	t.Parallel()
-	once := "ONCE " + testID(1) + " "
+	once, req := "ONCE "+testID(1)+" ", "REQ "+testID(1)+" "
 	forms := [][]string{
 		{once + "INCR n"}, {once + "HINCRBY n f 1"}, {"MULTI", "INCR n", once + "EXEC"}, {"MULTI", "HINCRBY n f 1", once + "EXEC"},
-		{"MULTI", "GET n", "INCR n", once + "EXEC"},
+		{"MULTI", "GET n", "INCR n", once + "EXEC"}, {req + "INCR n"}, {req + "HINCRBY n f 1"}, {"MULTI", "INCR n", req + "EXEC"},
 	}
 	states := map[string]func(*rig, *client){
 		"a watch of another slot": func(_ *rig, c *client) { c.expect("WATCH other", "OK") },
@@ -52,7 +54,9 @@ func TestNoCopyOfACommittedWriteIsToldThatNoneHasRun(t *testing.T) {
 			enter(r, second)
 			got := second.last(form...)
 			row, _ := refusal.Of(got[1:])
-			if speaksOfOne := row.Effect == refusal.NotThisCopy && row.Code != "EXECABORT"; want[0] == '-' || got != want && !speaksOfOne {
+			isFinal := row.Code == "EXECABORT" && strings.HasPrefix(form[len(form)-1], once)
+			speaksOfOne := row.Effect == refusal.NotThisCopy && !isFinal
+			if want[0] == '-' || got != want && !speaksOfOne {
 				t.Errorf("with %s, %q got %q, and at first %q", name, form, got, want)
 			}
 			first.Close()
@@ -90,6 +94,19 @@ func TestOnlyTheLogRefusesAnAttemptForItsLevel(t *testing.T) {
 	c.expect(fresh, "-ERR …finalize…")
 	r.setLevel(cluster.NewestLevel)
 	c.expect(fresh, "[not-applied cancelled …")
+}
+
+func TestANodesWordOnTheLevelSpeaksOfOneAttemptAtAProxy(t *testing.T) {
+	t.Parallel()
+	r := start(t, func(s *Server) { s.cfg.Proxy = true })
+	tooNew := syntax.Named([]byte("hincrby")).CheckLevel(10)
+	r.with(func() {
+		r.override = func(w *request.Request) { w.Outcome, w.Rejected = outcome.Refusal(outcome.Overloaded), tooNew }
+	})
+	c := r.dial()
+	c.expect("REQ "+testID(1)+" HINCRBY h f 1", "-COPYREFUSED …finalize…")
+	c.expect("REQ "+testID(2)+" FAILFAST HINCRBY h f 1", "-ERR …finalize…")
+	c.expect("HINCRBY h f 1", "-ERR …finalize…")
 }
 
 func TestAWriteThatOnlyItsConnectionRefusedDoesNotRunAfterLaterOnes(t *testing.T) {
