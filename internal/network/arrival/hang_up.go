@@ -33,20 +33,39 @@ func (c *Conn) lookBehindInput(n int, now time.Duration) {
 		c.lastRecord.Store(int64(now))
 	}
 	begins, slow := c.burst.bytes == 0, c.awaitedRest(now) > lease.Bound
-	if !begins && !slow || c.isLocal() {
+	if !begins && !slow {
 		return
 	}
 	sock, polled := c.Conn.(*socket.Conn)
-	if polled && !sock.MayHaveEnded() && !slow && now-c.burst.date <= precision || c.kernel.Peer() <= socket.Open {
+	worthAsking := slow || now-c.burst.date > precision || !c.isLocal() && (!polled || sock.MayHaveEnded())
+	if !worthAsking || c.kernel.Peer() <= socket.Open {
 		return
 	}
 	in := c.kernel.Input()
+	in.SinceData = max(in.SinceData, now-c.burst.date-precision) // the kernel times only the latest segment
+	if c.isLocal() {
+		in.SinceSent = c.sinceReply(now)
+	}
 	if c.Encrypted { // the kernel has timed the alert
 		in.SinceData = max(in.SinceData, now-c.lastRead)
 	}
 	if slow || min(in.SinceData, in.SinceSent) >= leastWait() {
 		c.hungUp.Store(true)
 	}
+}
+
+// noteEnd is called when a read has met the end of the input. A Unix socket has no times, so the reader's own wait shows the silence before that.
+func (c *Conn) noteEnd(now time.Duration) {
+	if c.isLocal() && c.awaited != 0 && min(now-c.awaited, c.sinceReply(now)) >= leastWait() {
+		c.hungUp.Store(true)
+	}
+	c.ended.Store(true)
+}
+
+func (c *Conn) sinceReply(now time.Duration) time.Duration {
+	c.presence.mu.Lock()
+	defer c.presence.mu.Unlock()
+	return now - c.presence.replied
 }
 
 // AwaitRest says that what has been read ends within a command.
