@@ -42,12 +42,13 @@ func (c *Conn) lookBehindInput(n int, now time.Duration) {
 		return
 	}
 	in := c.kernel.Input()
+	// With TLS the kernel has timed the alert. If that has waited at all, so may have the command that is read with it.
+	if c.Encrypted && (n <= longestAlert || in.SinceData > 0) {
+		in.SinceData = max(in.SinceData, now-c.lastRead)
+	}
 	in.SinceData = max(in.SinceData, now-c.burst.date-precision) // the kernel times only the latest segment
 	if c.isLocal() {
 		in.SinceSent = c.sinceReply(now)
-	}
-	if c.Encrypted { // the kernel has timed the alert
-		in.SinceData = max(in.SinceData, now-c.lastRead)
 	}
 	if slow || min(in.SinceData, in.SinceSent) >= leastWait() {
 		c.hungUp.Store(true)

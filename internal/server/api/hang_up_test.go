@@ -131,6 +131,33 @@ func TestAWriteIsLateIfItsClientClosedDuringAPause(t *testing.T) {
 	}
 }
 
+func TestAnIdleClientWithTLSMayEndItsInputRightBehindAWrite(t *testing.T) {
+	t.Parallel()
+	withScriptedSocket(t, waitingReader{tls: true}.adjust(t), func(r scriptedRig) {
+		var together atomic.Bool
+		sent := make(chan struct{})
+		r.sock.beforeRead = func() {
+			if together.Swap(false) {
+				<-sent
+			}
+		}
+		c := r.connect()
+		secure(c)
+		c.expect("PING", "PONG")
+		r.stall("a", true)
+		time.Sleep(2 * lease.Beat)
+		together.Store(true)
+		c.send("DEL a")
+		halfClose(c)
+		scriptedClient{r.sock}.CloseWrite()
+		close(sent)
+		r.waitSubmitted(1)
+		if !lasts(r.waitingLease()) {
+			r.t.Error("the write is late")
+		}
+	})
+}
+
 func TestAClientThatGivesUpEndsItsLeasesAtOnceButAHalfCloseBehindItsCommandsDoesNot(t *testing.T) {
 	t.Parallel()
 	for _, w := range []waitingReader{{}, {tls: true}} {
