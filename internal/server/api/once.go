@@ -96,7 +96,9 @@ func (c *conn) ofThisCopy(why failure) failure {
 	case c.inMulti() && !c.once.exec, c.once.invalid: // an EXEC answers for the commands that it has queued
 		return front.OfCopy(why)
 	}
-	c.LeaveOpen(c.once.slot, c.once.ID)
+	if why != errExecAlone { // a resend of this pipeline would lack its MULTI too
+		c.LeaveOpen(c.once.slot, c.once.ID)
+	}
 	return front.OfOneCopy(why)
 }
 
