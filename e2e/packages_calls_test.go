@@ -121,6 +121,10 @@ for query, options in ("", dict(connection_class=Hiredis)), ("", dict(connection
 
 // fakeProxy has three groups. It answers each connection's commands in order, with what reply returns.
 func fakeProxy(t *testing.T, reply func(words []any) string) (url string) {
+	return fakeProxyThatLocates(t, "*5\r\n:0\r\n:7\r\n$0\r\n\r\n*0\r\n$0\r\n\r\n", reply)
+}
+
+func fakeProxyThatLocates(t *testing.T, location string, reply func(words []any) string) (url string) {
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	t.Cleanup(func() { l.Close() })
@@ -135,7 +139,7 @@ func fakeProxy(t *testing.T, reply func(words []any) string) (url string) {
 			case "TOPOLOGY":
 				fmt.Fprint(nc, "$21\r\n{\"groups\":[{},{},{}]}\r\n")
 			case "LOCATE":
-				fmt.Fprint(nc, "*4\r\n:0\r\n:7\r\n$0\r\n\r\n*0\r\n")
+				fmt.Fprint(nc, location)
 			case "ECHO", "echo":
 				fmt.Fprintf(nc, "+%s\r\n", words[1])
 			case "hello", "HELLO":

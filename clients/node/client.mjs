@@ -1,7 +1,7 @@
 // Seats, pools, carts and the feed of a Verdict cluster, through `verdict proxy`. See docs/gateways.md.
 import { Connections, Refused, Trimmed, Unavailable, Unexecuted, keyOf, slotOfKey } from "./connection.mjs";
 import { newId } from "./id.mjs";
-import { Terms } from "./terms.mjs";
+import { TOO_OLD, Terms } from "./terms.mjs";
 
 export { once } from "./adapter.mjs";
 export { Refused, Trimmed, Unavailable, newId };
@@ -59,11 +59,12 @@ export class Verdict {
     const key = keyOf(write), wasOpen = !this.#proxy.closed;
     let known;
     try {
-      known = hasSince ? 0 : since || this.#terms.of(key) || await this.#terms.locate(key, deadline);
+      const latest = this.#terms.of(key) || await this.#terms.locate(key, deadline);
+      known = hasSince ? 0 : since || latest;
       if (wasOpen && this.#proxy.closed) throw new Unavailable("the client is closed"); // a call that has begun gets an outcome
     } catch (e) {
       if (!(e instanceof Unavailable)) throw e;
-      if (id || this.#proxy.closed) return { status: "unknown", id: id || newId(), won: null, reason: e.message, since: 0 };
+      if (id || this.#proxy.closed) return this.#unknown(id || newId(), e.message, since ?? 0);
       return { status: "not-applied", id: newId(), won: false, reason: "not-ready" };
     }
     for (;;) {
@@ -93,14 +94,22 @@ export class Verdict {
       const verdict = await attempts;
       if (verdict[0] === "not-applied") return { status: "not-applied", id, won: false, reason: verdict[1] };
       const [, group, term, index, offset, reply, won] = verdict;
-      if (won === undefined) throw new Unavailable("the proxy is too old to say who won; upgrade it");
+      if (won === undefined) throw new Unavailable(TOO_OLD);
       const [result, error] = reply instanceof Error ? [null, reply.message] : [reply, null];
       return { status: "committed", id, won: won === 1, result, error, position: { group, term, index, offset } };
     } catch (e) {
       if (fresh && e instanceof Unexecuted) return { status: "not-applied", id, won: false, reason: "not-ready" };
-      if (e instanceof Unavailable) return { status: "unknown", id, won: null, reason: e.message, since };
+      if (e instanceof Unavailable) return this.#unknown(id, e.message, since);
       throw e;
     }
+  }
+
+  /**
+   * The prefix leads CANCEL to the write's group at any server.
+   * @param {string} id @param {string} reason @param {number} since @returns {Unknown}
+   */
+  #unknown(id, reason, since) {
+    return { status: "unknown", id: id.includes("{") ? id : id + this.#terms.prefix, won: null, reason, since };
   }
 
   /**

@@ -3,7 +3,11 @@ import { Refused, slotOfKey } from "./connection.mjs";
 
 /** @typedef {{group: number, term: number}} Term */
 
+export const TOO_OLD = "the proxy is too old to say who won; upgrade it";
+
 export class Terms {
+  /** That of the keys, behind `proxy --tag`. */
+  prefix = "";
   /** @type {Map<number, number>} by slot, as LOCATE has said */
   #groups = new Map();
   /** @type {Map<number | undefined, number>} by group */
@@ -23,12 +27,14 @@ export class Terms {
   /** Asks the proxy first. @param {string} key @param {number} deadline */
   async locate(key, deadline) {
     try {
-      const [group, term] = await this.#proxy.askUntil(deadline, "LOCATE", [key]);
+      const [group, term, , , prefix] = await this.#proxy.askUntil(deadline, "LOCATE", [key, "PREFIX"]);
+      this.prefix = prefix;
       this.#groups.set(slotOfKey(key), group);
       this.note(key, { group, term });
     } catch (e) {
       // The write will be refused too, in its own words. But a refused login ends the connection, which would leave the write unknown.
       if (!(e instanceof Refused && e.message.startsWith("ERR"))) throw e;
+      if (e.message.startsWith("ERR wrong number")) throw new Refused(TOO_OLD); // it lacks the option
     }
     return this.of(key);
   }

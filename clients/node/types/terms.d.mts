@@ -1,7 +1,10 @@
 /** @typedef {{group: number, term: number}} Term */
+export const TOO_OLD: "the proxy is too old to say who won; upgrade it";
 export class Terms {
     /** @param {import("./connection.mjs").Connections} proxy */
     constructor(proxy: import("./connection.mjs").Connections);
+    /** That of the keys, behind `proxy --tag`. */
+    prefix: string;
     /** Returns that of a key's group, or 0. @param {string} key */
     of(key: string): number;
     /** Asks the proxy first. @param {string} key @param {number} deadline */

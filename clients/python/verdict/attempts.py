@@ -6,7 +6,6 @@ Nothing here waits or has a socket. A call is a generator of steps, which the bl
 import random
 import time
 from collections.abc import Generator
-from contextlib import suppress
 from typing import Any, TypeVar
 
 from .model import ID, Committed, NotApplied, Outcome, Position, Refused, Trimmed, Unavailable, Unknown, new_id
@@ -17,6 +16,7 @@ T = TypeVar("T")
 Request = tuple[Command, bytes, float]  # a command, the same as it is sent, and the seconds for which it may block
 Steps = Generator[Request | float, Any, T]  # a request is answered with its reply or with Lost; a number is seconds to pause
 
+_TOO_OLD = "the proxy is too old to say who won; upgrade it"
 _PASSING_FOR_WRITES = ("NOTREADY", "REFUSED")
 _PASSING_FOR_READS = ("NOTREADY", "REFUSED", "OOM", "COPYREFUSED", "UNKNOWN")
 
@@ -30,6 +30,7 @@ class Attempts:
         self._codec, self._pack, self._timeout = codec, codec.pack, timeout
         self._groups: dict[int, int] = {}  # by slot, as LOCATE has said
         self._terms: dict[int, int] = {}  # the latest that each group is known to have had
+        self._prefix = ""  # of the keys, behind `proxy --tag`
 
     def deadline(self) -> float:
         """Returns until when a call that begins now is tried."""
@@ -72,21 +73,32 @@ class Attempts:
         """Resends have SINCE, so that none runs anew after a restore. A first attempt needs none, and the proxy bundles those without."""
         deadline = self.deadline()
         given, stored = id if isinstance(id, (tuple, list)) else (id, 0)
-        if command and self._codec.encode(command[0]).upper() == b"SINCE":
-            return (yield from self._write(command, given, 0, 0, deadline))
         key = key_of(command, self._codec)
         slot = slot_of(key)
         try:
             if slot not in self._groups:
-                with suppress(Refused):  # the write will be, too
-                    self._groups[slot] = self._note_term(*(yield from self.ask(("LOCATE", key), deadline))[:2])
+                yield from self._locate(key, slot, deadline)
         except Unavailable as e:
-            return Unknown(given, str(e), since=stored) if given else NotApplied(new_id(), "not-ready")
+            return self._unknown(given, str(e), stored) if given else NotApplied(new_id(), "not-ready")
+        if command and self._codec.encode(command[0]).upper() == b"SINCE":
+            return (yield from self._write(command, given, 0, 0, deadline))
         group = self._groups.get(slot, -1)
         outcome = yield from self._write(command, given, stored, stored or self._terms.get(group, 0), deadline)
         if isinstance(outcome, Committed) and self._note_term(outcome.position.group, outcome.position.term) != group:
             self._groups.pop(slot, None)
         return outcome
+
+    def _locate(self, key: bytes, slot: int, deadline: float) -> Steps[None]:
+        try:
+            group, term, _, _, self._prefix = yield from self.ask(("LOCATE", key, "PREFIX"), deadline)
+            self._groups[slot] = self._note_term(group, term)
+        except Refused as e:  # the write will be too, in its own words, unless the proxy lacks the option
+            if str(e).startswith("ERR wrong number"):
+                raise Refused(_TOO_OLD) from None
+
+    def _unknown(self, id: str, reason: str, since: int) -> Unknown:
+        """The prefix leads CANCEL to the write's group at any server."""
+        return Unknown(id if "{" in id else id + self._prefix, reason, since=since)
 
     def _note_term(self, group: int, term: int) -> int:
         self._terms[group] = max(term, self._terms.get(group, 0))
@@ -106,11 +118,11 @@ class Attempts:
         try:
             verdict = yield from attempts
         except Unavailable as e:
-            return NotApplied(id, "not-ready") if fresh and isinstance(e, _Unexecuted) else Unknown(id, str(e), since=since)
+            return NotApplied(id, "not-ready") if fresh and isinstance(e, _Unexecuted) else self._unknown(id, str(e), since)
         if verdict[0] == "not-applied":
             return NotApplied(id, verdict[1])
         if len(verdict) < 7:
-            return Unknown(id, "the proxy is too old to say who won; upgrade it", since=since)
+            return self._unknown(id, _TOO_OLD, since)
         position, result = Position(*verdict[1:5]), verdict[5]
         if isinstance(result, ErrorReply):
             return Committed(id, position, None, str(result), False)

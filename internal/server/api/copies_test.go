@@ -124,6 +124,15 @@ func TestAWriteThatOnlyItsConnectionRefusedDoesNotRunAfterLaterOnes(t *testing.T
 	}
 }
 
+func TestAnExecWithoutMultiHoldsUpNoLaterWrite(t *testing.T) {
+	t.Parallel()
+	r := start(t)
+	c := r.dial()
+	c.expect("ONCE "+testID(1)+" EXEC", "-COPYREFUSED …")
+	c.expect("SET k sold", "OK")
+	c.expect("PING", "PONG")
+}
+
 func TestAConnectionEndsRatherThanWriteBehindAnIDThatIsAhead(t *testing.T) {
 	t.Parallel()
 	r := start(t)
@@ -185,6 +194,9 @@ func TestTheWordForAWriteInDoubtBehindATagLeadsToItsGroupAtANode(t *testing.T) {
 		proxy.answerAll(cutOff)
 		proxy.dial().expect(write, "-UNKNOWN "+id+"{shop}")
 		proxy.answerAll(outcome.Outcome{})
+		proxy.dial().expect("REQ "+id+"{shop} INCR "+key, "[committed …")
+		proxy.dial().expect("REQ "+id+"{bar} INCR "+key, "-COPYREFUSED …")
+		node.dial().expect("REQ "+id+"{shop} INCR "+key, "-COPYREFUSED …")
 		for _, c := range []*client{node.dial(), proxy.dial()} {
 			c.expect("CANCEL "+key+" "+id+"{shop}", "[committed …")
 			c.expect("CANCEL {shop}"+key+" "+id+"{shop}", "[committed …")

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/front/wording"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/syntax"
 	"github.com/tallyhoe/verdict/internal/network/resp"
 )
 
@@ -26,7 +27,14 @@ func mapReply(f func(dst []byte, c *conn, m *cluster.Map, args [][]byte) []byte)
 	}
 }
 
-// LOCATE key
+// LOCATE key [PREFIX]
+func startLocate(c *conn, args [][]byte) error {
+	if len(args) > 3 || len(args) == 3 && !syntax.Is(args[2], "prefix") {
+		return syntax.ErrSyntax
+	}
+	return mapReply(locate)(c, args)
+}
+
 func locate(dst []byte, c *conn, m *cluster.Map, args [][]byte) []byte {
 	id := c.GroupOf(cluster.Slot(args[1]))
 	g := m.Group(id)
@@ -37,8 +45,13 @@ func locate(dst []byte, c *conn, m *cluster.Map, args [][]byte) []byte {
 			replicas = append(replicas, n.Addr)
 		}
 	}
-	dst = wording.AppendInts(resp.AppendArray(dst, 4), int64(id), int64(g.Term))
-	return resp.AppendBulks(resp.AppendBulk(dst, leader.Addr), replicas)
+	options := len(args) - 2
+	dst = wording.AppendInts(resp.AppendArray(dst, 4+options), int64(id), int64(g.Term))
+	dst = resp.AppendBulks(resp.AppendBulk(dst, leader.Addr), replicas)
+	if options > 0 {
+		dst = resp.AppendBulk(dst, []byte(c.server.cfg.Prefix))
+	}
+	return dst
 }
 
 func topology(dst []byte, c *conn, m *cluster.Map, _ [][]byte) []byte {

@@ -12,6 +12,7 @@ import java.util.function.Supplier;
 /** Sends a command until it is answered. The proxy sees it through nodes' failures, and this through the proxy's own. */
 record Attempts(Connections connections, long timeoutNanos, Terms terms) {
     private static final long LONGEST_PAUSE_NANOS = 100_000_000;
+    private static final String TOO_OLD = "the proxy is too old to say who won; upgrade it";
 
     Attempts(Connections connections, long timeoutNanos) {
         this(connections, timeoutNanos, new Terms());
@@ -38,16 +39,19 @@ record Attempts(Connections connections, long timeoutNanos, Terms terms) {
 
     /** Sends a write under the ID, or under new ones if that is null. since is the term that was stored with the ID, or 0. */
     CompletableFuture<Outcome> write(Command command, String id, long since, long deadline) {
-        if (command.name(0).equals("SINCE")) return write(command, id, 0, 0, deadline);
-        if (since != 0) return write(command, id, since, since, deadline);
         byte[] key = Places.keyOf(command);
         int slot = Places.slotOf(key);
-        CompletableFuture<?> located = terms.of(slot) != 0 ? completedFuture(null) : ask(new Command("LOCATE", key), deadline)
-            .thenAccept(reply -> terms.locate(slot, (Long) ((List<?>) reply).get(0), (Long) ((List<?>) reply).get(1)));
+        CompletableFuture<?> located = terms.of(slot) != 0 ? completedFuture(null) : ask(new Command("LOCATE", key, "PREFIX"), deadline)
+            .thenAccept(reply -> terms.locate(slot, (List<?>) reply));
         return located.handle((ignored, failure) -> cause(failure)).thenCompose(failure -> {
             if (failure instanceof UnavailableException e) {
-                return completedFuture(id == null ? new Outcome.NotApplied(Verdict.newId(), "not-ready") : new Outcome.Unknown(id, e.getMessage(), 0));
+                return completedFuture(id == null ? new Outcome.NotApplied(Verdict.newId(), "not-ready") : unknown(id, e.getMessage(), since));
             }
+            if (failure instanceof RefusedException e && e.getMessage().startsWith("ERR wrong number")) { // it lacks the option
+                return failedFuture(new RefusedException(TOO_OLD));
+            }
+            if (command.name(0).equals("SINCE")) return write(command, id, 0, 0, deadline);
+            if (since != 0) return write(command, id, since, since, deadline);
             return write(command, id, 0, terms.of(slot), deadline).thenApply(outcome -> { // after a refusal too, which the write will repeat
                 if (outcome instanceof Outcome.Committed committed) terms.note(slot, committed.position());
                 return outcome;
@@ -79,13 +83,17 @@ record Attempts(Connections connections, long timeoutNanos, Terms terms) {
     private CompletableFuture<Outcome> settle(String id, long since, Question attempts, boolean fresh) {
         return attempts.attempt().thenApply(verdict -> outcomeOf(id, since, (List<?>) verdict)).exceptionallyCompose(failure -> {
             if (!(cause(failure) instanceof UnavailableException e)) return failedFuture(failure);
-            return completedFuture(fresh && e.unexecuted ? new Outcome.NotApplied(id, "not-ready") : new Outcome.Unknown(id, e.getMessage(), since));
+            return completedFuture(fresh && e.unexecuted ? new Outcome.NotApplied(id, "not-ready") : unknown(id, e.getMessage(), since));
         });
     }
 
-    private static Outcome outcomeOf(String id, long since, List<?> verdict) {
+    private Outcome unknown(String id, String reason, long since) {
+        return new Outcome.Unknown(terms.withPrefix(id), reason, since);
+    }
+
+    private Outcome outcomeOf(String id, long since, List<?> verdict) {
         if (verdict.get(0).equals("not-applied")) return new Outcome.NotApplied(id, (String) verdict.get(1));
-        if (verdict.size() < 7) return new Outcome.Unknown(id, "the proxy is too old to say who won; upgrade it", since);
+        if (verdict.size() < 7) return unknown(id, TOO_OLD, since);
         var position = new Outcome.Position((Long) verdict.get(1), (Long) verdict.get(2), (Long) verdict.get(3), (Long) verdict.get(4));
         Object result = verdict.get(5);
         if (result instanceof ErrorReply error) return new Outcome.Committed(id, position, null, error.text(), false);

@@ -1,5 +1,6 @@
 package com.tallyhoe.verdict;
 
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -7,15 +8,23 @@ import java.util.concurrent.ConcurrentHashMap;
 final class Terms {
     private final Map<Integer, Long> groups = new ConcurrentHashMap<>(); // by slot, as LOCATE has said
     private final Map<Long, Long> terms = new ConcurrentHashMap<>(); // by group
+    private volatile String prefix = ""; // of the keys, behind proxy --tag
 
     /** Returns that of a slot's group, or 0. */
     long of(int slot) {
         return terms.getOrDefault(groups.getOrDefault(slot, -1L), 0L);
     }
 
-    void locate(int slot, long group, long term) {
-        terms.merge(group, term, Math::max);
-        groups.put(slot, group);
+    /** Takes the reply to LOCATE key PREFIX. */
+    void locate(int slot, List<?> reply) {
+        prefix = (String) reply.get(4);
+        terms.merge((Long) reply.get(0), (Long) reply.get(1), Math::max);
+        groups.put(slot, (Long) reply.get(0));
+    }
+
+    /** Returns an ID with the prefix, which leads CANCEL to its write's group at any server. */
+    String withPrefix(String id) {
+        return id.contains("{") ? id : id + prefix;
     }
 
     /** Takes the position of a write to a slot. */
