@@ -187,6 +187,7 @@ func TestTheWordForAWriteInDoubtBehindATagLeadsToItsGroupAtANode(t *testing.T) {
 	proxy := start(t, withTag)
 	node := startDetached(t)
 	node.Attach(1, proxy.adversary)
+	proxy.dial().expect("INFO server", "…verdict_key_prefix:{shop}…")
 	for i := range 2 * testGroups {
 		id, key := testID(i), fmt.Sprint("tickets:", i)
 		write := "ONCE " + id + " INCR " + key

@@ -80,7 +80,10 @@ func (s *Server) infoSections() []infoSection {
 	if isClosed(s.attached) {
 		loading = 0
 	}
-	var keyspace string
+	var prefix, keyspace string
+	if s.cfg.Prefix != nil {
+		prefix = fields("verdict_key_prefix", string(s.cfg.Prefix))
+	}
 	if f.Keys > 0 {
 		keyspace = fields("db0", fmt.Sprintf("keys=%d,expires=%d", f.Keys, f.Expiring))
 	}
@@ -91,7 +94,7 @@ func (s *Server) infoSections() []infoSection {
 			"verdict_version", s.cfg.Version,
 			"process_id", os.Getpid(),
 			"run_id", runID,
-			"uptime_in_seconds", int(time.Since(s.started).Seconds()))},
+			"uptime_in_seconds", int(time.Since(s.started).Seconds())) + prefix},
 		{"Clients", fields("connected_clients", s.Budget.Conns.Load(), "blocked_clients", s.Blocked.Load(), "held_bytes", held)},
 		{"Memory", fields("used_memory", f.Memory+held, "maxmemory", f.MemoryLimit, "maxmemory_policy", "noeviction")},
 		{"Persistence", fields("loading", loading)},
