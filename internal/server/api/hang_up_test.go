@@ -131,6 +131,28 @@ func TestAWriteIsLateIfItsClientClosedDuringAPause(t *testing.T) {
 	}
 }
 
+// This is nc -N, with the usual lease. No reply comes for almost as long.
+func TestWritesBeforeAHalfCloseKeepTheirWholeLease(t *testing.T) {
+	t.Parallel()
+	for _, count := range []int{1, 1000} {
+		withScriptedSocket(t, func(*Server) {}, func(r scriptedRig) {
+			r.stall("a", true)
+			c := r.connect()
+			c.send(times(count, "INCR a")...)
+			halfClose(c)
+			r.waitSubmitted(1)
+			renewFor(r.waitingLease(), lease.Bound-lease.Beat)
+			if !lasts(r.waitingLease()) {
+				r.t.Errorf("the lease of %d writes has ended early", count)
+			}
+			r.stall("a", false)
+			for i := range count {
+				c.want(fmt.Sprint(i + 1))
+			}
+		})
+	}
+}
+
 func TestAnIdleClientWithTLSMayEndItsInputRightBehindAWrite(t *testing.T) {
 	t.Parallel()
 	withScriptedSocket(t, waitingReader{tls: true}.adjust(t), func(r scriptedRig) {

@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/lease"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/model/request"
@@ -78,7 +79,8 @@ func TestASlowDiskEndsNoLeaseBehindALargeWriteAtAProxy(t *testing.T) {
 		e, watch, counts := dialNode(t, node, l, l.dial), arrival.NewWatch(), new(counts)
 		watch.Start(t.Context())
 		leases := watchLeases(t.Context(), watch, e)
-		outages := watchOutages(t.Context(), e, time.Minute, leases.unserved, counts, slog.New(slog.DiscardHandler))
+		neverSuspected := func(cluster.GroupID) time.Duration { return 0 } // a probe for an outage would stand in for the leases' own
+		outages := watchOutages(t.Context(), e, time.Minute, neverSuspected, counts, slog.New(slog.DiscardHandler))
 		b := newBackend(upstream{e, leases, outages}, time.Minute, counts)
 		time.Sleep(2 * lease.Bound)
 
