@@ -215,7 +215,8 @@ func TestAClusterOfLevel11WhoseReplicasDifferStopsAtFinalizeAndKeepsEachCopy(t *
 	o.roll(binary(t), o.Nodes()...)
 	o.run("prefer", odd.Name)
 	eventually(t, "it leads", func() bool { return o.firstGroupsLeader() == odd })
-	o.run("upgrade", "finalize")
+	o.refuses("nothing was changed", "upgrade", "finalize")
+	o.run("upgrade", "finalize", "--unchecked")
 	eventually(t, "a replica stops", func() bool { return slices.ContainsFunc(o.Nodes(), o.hasStoppedForItsHistory) })
 
 	odd.Kill()

@@ -47,7 +47,7 @@ An overlay that only estimates cannot tell, so such writes wait until it follows
 - **What remains.** A replica that differs answers until the next entry says so: a round trip under load, and a second when idle. Meanwhile it may cancel writes whose premise holds elsewhere.
 
 **Replicas that differ already** have equal digests at `finalize`, unless their version counters differ. Seeding the digest with the whole state would stall every node for seconds at 50 million keys, and come after the restarts that destroy the right copy.
-So `verdict upgrade compare` reads all replicas at a backup's cut, which nodes of b01ab46a already keep.
+So `verdict upgrade compare` reads all replicas at a backup's cut, which nodes of b01ab46a already keep. `finalize` does so too, and refuses if they differ. At first that was only a step of the changelog.
 
 ## What it costs the sale
 

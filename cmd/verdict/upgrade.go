@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/server"
 	"github.com/tallyhoe/verdict/internal/server/backup"
 )
@@ -29,7 +30,8 @@ cannot be read. Nodes of the earlier release take part too. It cannot run beside
 
 'finalize' raises the level to the newest that the nodes support, while the cluster serves.
 It needs an answer from every node. Afterwards the earlier release refuses to start, and
-that cannot be undone. If the level is the newest already, it changes nothing.
+that cannot be undone. If the level is the newest already, it changes nothing. From level 11
+it compares the replicas first, which takes about as long as a backup of each.
 
 Nodes whose folders are from before level 10 serve no client until 'finalize'. There it needs
 an answer from most nodes, and the others follow when they start with this release.`,
@@ -42,9 +44,17 @@ an answer from most nodes, and the others follow when they start with this relea
 	// --gone lets folders from before level 10 be finalized without most nodes. It is off because a node that is only cut off
 	// would be pinned for good. Give it to salvage a cluster whose other nodes are lost. See journal/212-no-client-below-level-10.md.
 	cmd.Flags().StringSliceVar(&req.Gone, "gone", nil, "lost `nodes` that finalize need not count, for folders from before level 10")
+	// --unchecked saves finalize the reading of all data. It is off because replicas that differ then stop, or stay unnoticed.
+	// Give it if 'compare' has passed since the last node was upgraded. See journal/419-one-log-gives-one-state.md.
+	unchecked := cmd.Flags().Bool("unchecked", false, "finalize from level 11 without comparing the replicas first")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if args[0] == "compare" {
 			return compareReplicas(cmd, r)
+		}
+		if args[0] == "finalize" && !*unchecked {
+			if err := compareBeforeFinalize(cmd, r); err != nil {
+				return err
+			}
 		}
 		var u server.Upgrade
 		if err := r.admin(cmd.Context(), "upgrade-"+args[0], req, &u); err != nil {
@@ -62,15 +72,44 @@ an answer from most nodes, and the others follow when they start with this relea
 	root.AddCommand(cmd)
 }
 
+// compareBeforeFinalize fails unless all replicas are alike, if the cluster can rise from the one level at which they may not be.
+func compareBeforeFinalize(cmd *cobra.Command, r *remote) error {
+	var u server.Upgrade
+	if err := r.admin(cmd.Context(), "upgrade-status", server.FinalizeRequest{}, &u); err != nil {
+		return err
+	}
+	if u.Level != cluster.CollectionLevel || u.Target == u.Level || len(u.Obstacles) > 0 {
+		return nil
+	}
+	differences, err := backup.Compare(cmd.Context(), r.askForPieces(), groupProgress(cmd, "compared"))
+	if len(differences) > 0 {
+		printDifferences(cmd.ErrOrStderr(), differences)
+		return fmt.Errorf("nothing was changed: %w", errReplicasDiffer)
+	} else if err != nil {
+		return fmt.Errorf("nothing was changed, since %w; try again, or see --unchecked", err)
+	}
+	return nil
+}
+
+var errReplicasDiffer = errors.New("some replicas differ; restart no node, and follow 'Replicas differ' in docs/troubleshooting.md")
+
 func compareReplicas(cmd *cobra.Command, r *remote) error {
 	differences, err := backup.Compare(cmd.Context(), r.askForPieces(), groupProgress(cmd, "compared"))
 	if err == nil && len(differences) > 0 {
-		err = errors.New("some replicas differ; restart no node, and see \"Replicas differ\" in the page on troubleshooting")
+		err = errReplicasDiffer
 	}
 	out := cmd.OutOrStdout()
 	if r.json {
 		return cmp.Or(printJSON(out, differences), err)
 	}
+	printDifferences(out, differences)
+	if err == nil {
+		fmt.Fprintln(out, "All replicas of every group have the same data.")
+	}
+	return err
+}
+
+func printDifferences(out io.Writer, differences []backup.Difference) {
 	for _, d := range differences {
 		fmt.Fprintf(out, "Group %d has %d different copies:\n", d.Group, len(d.Copies))
 		for _, c := range d.Copies {
@@ -81,10 +120,6 @@ func compareReplicas(cmd *cobra.Command, r *remote) error {
 			fmt.Fprintln(out)
 		}
 	}
-	if err == nil {
-		fmt.Fprintln(out, "All replicas of every group have the same data.")
-	}
-	return err
 }
 
 func printUpgrade(w io.Writer, u server.Upgrade) {

@@ -687,3 +687,5 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [conn9-1. About 700 due jobs stopped a BullMQ queue for good](conn9-1.md)
 - [conn9-2. BullMQ ran a job that had succeeded again, and then called it failed](conn9-2.md)
 - [twins10-1. An upgrade guessed at old entries](twins10-1-an-upgrade-guessed-at-old-entries.md) **limit**
+- [twins10-3. `finalize` did not compare the replicas](twins10-3-finalize-did-not-compare.md)
+- [twins10-4. A script of exactly 500,000 steps was logged though it was ambiguous](twins10-4-a-script-at-its-very-last-step.md)

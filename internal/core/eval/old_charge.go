@@ -55,7 +55,6 @@ func (e *Evaluator) Ambiguous() bool {
 	if most == 0 || t.stopped() {
 		return false
 	}
-	steps := t.scripts.Steps()
-	mayPassSteps := steps < lua.MaxSteps && steps+t.old.steps.Most > lua.MaxSteps
+	mayPassSteps := !t.scripts.Stopped() && t.scripts.Steps()+t.old.steps.Most > lua.MaxSteps
 	return t.old.drew || mayPassSteps || t.reads+most > maxRead || t.work+int64(most)*keyWork > MaxWork
 }

@@ -88,6 +88,9 @@ func (b *Budget) Steps() int { return min(b.steps, b.limit()) }
 
 func (b *Budget) limit() int { return MaxSteps + b.exempt }
 
+// Stopped reports whether a script has passed a limit that no pcall catches.
+func (b *Budget) Stopped() bool { return b.exceeded != "" }
+
 // Draws returns how many random numbers the scripts have drawn.
 func (b *Budget) Draws() int { return b.draws }
 

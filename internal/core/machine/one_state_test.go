@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sort"
 	"strings"
 	"testing"
 
@@ -12,6 +13,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/core/eval"
 	"github.com/tallyhoe/verdict/internal/core/kv"
+	"github.com/tallyhoe/verdict/internal/core/lua"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/effect"
@@ -359,4 +361,25 @@ func TestAnEntryOfLevel11DoesWhatItsReleaseDid(t *testing.T) {
 			t.Errorf("level %d: it has cmsgpack: %v; an outbox takes a large ID: %v", level, packs, takesID)
 		}
 	}
+}
+
+func TestAScriptThatTakesItsVeryLastStepIsAmbiguous(t *testing.T) {
+	s := withASet(cluster.CollectionLevel)
+	const bytesPerStep = 64
+	var e eval.Evaluator
+	run := func(padding int) value.Value {
+		const source = "for i = 1, 1500 do redis.call('sscan', KEYS[1], i * 2^36, 'count', 10) end for i = 1, tonumber(ARGV[1]) do end return #ARGV[2]"
+		_, reply := e.Run(s.KV, parsed("eval", source, "1", "{t}s", fmt.Sprint(padding/8), strings.Repeat("x", padding%8*bytesPerStep)))
+		return reply
+	}
+	last := sort.Search(8*lua.MaxSteps, func(padding int) bool { return run(padding &^ 7).Failed() }) - 8
+	for padding := last; padding < last+8; padding++ {
+		if !run(padding).Failed() && e.Scripts().Steps() == lua.MaxSteps {
+			if !e.Ambiguous() {
+				t.Error("it is not")
+			}
+			return
+		}
+	}
+	t.Fatal("no script took just so many steps")
 }
