@@ -163,6 +163,19 @@ func (ls *lines) park(pl *place, mayStall bool) {
 	}
 }
 
+// stall is told that pl's owner may have become slow. If it has been roused, it has stood for those behind it.
+func (ls *lines) stall(pl *place) {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	stood := !pl.parked && !pl.mayStall
+	pl.mayStall = true
+	for _, s := range pl.in {
+		if stood && s.line.name != "" && s.isAtFront() {
+			s.line.rouse()
+		}
+	}
+}
+
 func (ls *lines) rouse(pl *place) {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()

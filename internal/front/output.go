@@ -70,6 +70,7 @@ func (o *Output) extend(longer []byte) int {
 // TakeOutput returns the replies that wait, which stay valid until outputSent. large is whether it took a core to encode them.
 func (p *Pipeline) TakeOutput() (replies []byte, large bool) {
 	p.watchLink()
+	p.noteStall()
 	o := &p.Out
 	o.sending, large = o.buf, o.large
 	o.buf, o.large = nil, false

@@ -285,6 +285,18 @@ func (p *Pipeline) mayStall() bool {
 	return p.Out.Unsent() > 0 || p.Subscribed()
 }
 
+// noteStall comes before each write, which may block. The waiters then stand for no others.
+func (p *Pipeline) noteStall() {
+	if !p.tagged || !p.mayStall() { // on an ordinary connection, a waiter is the last call
+		return
+	}
+	for _, k := range p.waiters {
+		if pl := &k.waiter.place; !pl.mayStall {
+			p.env.lines.stall(pl)
+		}
+	}
+}
+
 // endWait is told that k's wait is over, and whether its latest request was refused. A change may have gone unnoticed, so it looks
 // once more. Only the log can say of an ID that it has found nothing, since another copy may have run.
 func (p *Pipeline) endWait(k *Call, refused bool) {
