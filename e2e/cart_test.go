@@ -65,6 +65,7 @@ func TestAStockClientSellsAndRefundsACart(t *testing.T) {
 		confirm := holdCart(c, name)
 		same(t, c.served("CART", "WAIT", name, 1), "pending")
 		same(t, c.served("COMMAND", "GETKEYS", "CART", "WAIT", name, 1), []any{listOf(name) + ":order:" + name})
+		same(t, resultOf(c.commit(newID(), "CART", "REFUND", name+"-absent")), any(int64(1)))
 		same(t, isError(resultOf(c.commit(newID(), "CART", "REFUND", name+"-absent")), "BADCART"), true)
 		same(t, isError(c.do(append(confirm, "DATA", data+"x")...), "BADCART"), true)
 		same(t, isError(c.do("CART", "CONFIRM", name, "\xff\x00\xfehold\x00{a}", "seat"), "BADCART"), true)

@@ -21,6 +21,7 @@ func TestClientsOfAllLanguagesWorkTogether(t *testing.T) {
 	t.Run("an ID that another began", s.resumedIDs)
 	t.Run("a cart whose keys are not text", s.binaryCarts)
 	t.Run("a cart of which one show was deleted", s.deletedShow)
+	t.Run("a cart that has not begun", s.absentCart)
 	t.Run("errors that a script words", s.scriptErrors)
 	t.Run("writes whose loss is not null or 0", s.unusualLosses)
 }
@@ -66,6 +67,13 @@ func (s conformance) binaryCarts(t *testing.T) {
 		expectSeats("sold:" + cart)
 		same(t, d("refund-cart "+cart), "refunded")
 		expectSeats("")
+	}
+}
+
+func (s conformance) absentCart(t *testing.T) {
+	same(t, dial(t, s.Addrs()[0]).served("CART", "REFUND", "absent"), any(int64(1))) // a client would wait for its timeout
+	for name, d := range s.drivers {
+		expectStory(t, name, d, "refund-cart absent -> refused")
 	}
 }
 

@@ -31,7 +31,7 @@ var plainWrites = []string{
 	"incr K", "decr K", "incrby K 2", "decrby K 2", "append K 8", "expire K 0", "pexpire K 0", "persist K", "getdel K", "txn if K present then del K",
 	"msetnx K2 8", "unlink K", "delex K ifeq 7", "getset K 8", "getex K persist", "setrange K 0 8", "incrbyfloat K 2", "increx K",
 	"expireat K 1", "pexpireat K 1", "rename K K2", "renamenx K K2", "copy K K2",
-	"reserve K2 ann 1 px 9000000 limit 5", "poollimit K2 5", "claim K2 ann", "unreserve K2 ann", "refund K2 1",
+	"reserve K2 ann 1 px 9000000 limit 5", "poollimit K2 5", "claim K2 ann", "unreserve K2 ann", "refund K2 1", "poolorigin K2 1; del K",
 	"hset K2 a 1", "hmset K2 a 1", "hsetnx K2 a 1", "hincrby K2 a 1", "hincrbyfloat K2 a 1", "hdel K2 a; del K",
 	"zadd K2 1 a", "zincrby K2 1 a", "zrem K2 a; del K", "zpopmin K2; del K", "zpopmax K2; del K", "zmpop 1 K2 min; del K",
 	"zremrangebyrank K2 0 1; del K", "zremrangebyscore K2 0 1; del K", "zremrangebylex K2 - +; del K",

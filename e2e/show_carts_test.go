@@ -101,3 +101,28 @@ func TestACartIsRefundedToAPoolThatAnUndoHasBroughtBack(t *testing.T) {
 	b.refund("ann")
 	b.expectSold(nil, 0)
 }
+
+func TestAnUndoKeepsAPoolApartFromAnEarlierOne(t *testing.T) {
+	b := newBoxOffice(t)
+	b.c.served("DEL", "{gig:1}:floor")
+	b.c.served("POOLLIMIT", "{gig:1}:floor", 10)
+	b.buy("bob", "{gig:1}:A2", 6)
+	file := filepath.Join(t.TempDir(), "later")
+	b.run("backup", file)
+	b.run("delete", "--match", "{gig:*", "--yes")
+	b.load(saved(t, string(b.run("restore", file, "--tag", "gig:*"))))
+	b.refund("ann")
+	b.expectSold(nil, 6)
+	b.refund("bob")
+	b.expectSold(nil, 0)
+}
+
+func TestAnUndoOfAMarkGivesNoUnitsToALaterPool(t *testing.T) {
+	b := newBoxOffice(t)
+	b.run("delete", "--match", "{gig:*", "--yes")
+	b.c.served("POOLLIMIT", "{gig:1}:floor", 10)
+	b.buy("bob", "{gig:1}:A2", 6)
+	b.load(b.extract)
+	b.refund("ann")
+	b.expectSold(nil, 6)
+}

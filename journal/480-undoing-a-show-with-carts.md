@@ -21,4 +21,4 @@ Reading found two more cases. A mark that was kept beside a restored pool was ol
 **Cost.** A load of an extract scans the cluster's keys once, makes three reads for each part and one for each item, and keeps the parts in memory. An extract's lines have one more member.
 The load refuses if a changed cart has lost only some of its items. A resumed load names every cart whose mark differs from the file's, though some may be whole.
 
-**Not covered.** If a pool was deleted and made anew after a sale, a mark that the load writes is newer than it, and a later refund of that cart goes to the new pool. An extract has no versions.
+**Not covered.** If a pool was deleted and made anew after a sale, a mark that the load writes is newer than it, and a later refund of that cart goes to the new pool. An extract has no versions. [Journal 490](490-a-cart-names-its-pools.md) has since mended that.

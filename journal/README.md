@@ -348,3 +348,4 @@ Models wrote and checked all of it. An entry describes the code of its time, and
 - [470. Tools that cannot know](470-tools-that-cannot-know.md)
 - [480. Undoing a show with carts](480-undoing-a-show-with-carts.md)
 - [481. Steps for the batches of job queues](481-steps-for-the-batches-of-job-queues.md)
+- [490. A cart names its pools](490-a-cart-names-its-pools.md)

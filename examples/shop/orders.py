@@ -103,11 +103,10 @@ class Buyer:
         self.pay(cart, card="")
 
     def refund(self, cart: str) -> None:
-        try:
-            if self.v.refund_cart(self._order(cart).cart) == "pending":
-                raise Unavailable("the refund is pending")
-        except Refused:
-            raise Sorry("That order has not been paid.") from None
+        if not self.v.cart_data(self._order(cart).cart):  # or the refund would wait for her payment
+            raise Sorry("That order has not been paid.")
+        if self.v.refund_cart(cart) == "pending":
+            raise Unavailable("the refund is pending")
 
     def orders(self) -> list[tuple[Order, str]]:
         """Returns each order, the newest first, and its state: held, expired, or that of its cart."""

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/tallyhoe/verdict/internal/core/kv"
+	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/effect"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/model/request"
@@ -62,5 +63,48 @@ func TestLargeValuesOfAnotherTagDelayNoWaiter(t *testing.T) {
 	s.poll()
 	if w[0].woken != 1 || w[1].woken != 0 {
 		t.Errorf("one page has woken %d and %d", w[0].woken, w[1].woken)
+	}
+}
+
+// behindFrozen returns how often a change wakes a waiter behind one of a tagged connection, whose write of so many bytes never ends.
+func behindFrozen(t *testing.T, unsent int, changeFirst bool) (woken int) {
+	s, frozen := newStation(), new(waiter)
+	frozen.owner = new(sleeper)
+	p := &Pipeline{env: &s.Shared, tagged: true, waiters: []*Call{{waiter: frozen}}}
+	s.lines.join(&frozen.place, slices.Values([][]byte{[]byte("jobs")}), "pop")
+	s.lines.park(&frozen.place, true)
+	healthy := s.wait(false, "jobs")[0]
+	s.lines.park(&frozen.place, false)
+	change := func() {
+		s.set("jobs", 1)
+		s.poll()
+	}
+	if changeFirst {
+		change()
+	}
+	if healthy.woken != 0 {
+		t.Fatal("the first has not stood for the second")
+	}
+	p.Out.buf = new([]byte)
+	p.Out.extend(make([]byte, unsent))
+	p.TakeOutput()
+	if !changeFirst {
+		change()
+	}
+	return healthy.woken
+}
+
+func TestAWaiterWhoseRepliesPileUpLaterHoldsUpNoOther(t *testing.T) {
+	for _, changeFirst := range []bool{false, true} {
+		if woken := behindFrozen(t, 2*SmallRoom, changeFirst); woken != 1 {
+			t.Errorf("the second was woken %d times; the change came first: %v", woken, changeFirst)
+		}
+	}
+}
+
+func TestAWaiterWhoseSmallReplyIsStuckHoldsUpNoOther(t *testing.T) {
+	open := mark.OpenBug(t, "types-5", "not woken")
+	if behindFrozen(t, 100, false) == 0 {
+		open.Errorf("the second was not woken")
 	}
 }

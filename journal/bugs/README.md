@@ -590,10 +590,10 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [fate-1. A proxy answers `FATE` with `unknown` for a group without a leader](fate-1-a-proxy-says-unknown-of-a-group-without-a-leader.md)
 - [distance-1. A leader's freeze passed for distance, and late writes ran](distance-1-a-freeze-passed-for-distance.md)
 - [cart-1. Pipelined `CART WAIT`s killed a node or a proxy](cart-1-pipelined-waits-killed-a-node.md)
-- [wire-9. A reader's transactions were logged, and stopped every hold](wire-9-a-readers-transactions-were-logged.md)
+- [wire-9. A reader's transactions were logged, and stopped every hold](wire-9-a-readers-transactions-were-logged.md) **open** in part
 - [types-10. Each replica kept its last large reply](types-10-each-replica-kept-its-last-reply.md)
 - [input-3. An outbox's consumer passed the memory limit without bound](input-3-an-outboxs-consumer-passed-the-limit.md)
-- [cart-4. A refund oversold a pool that was made anew](cart-4-a-refund-oversold-a-later-pool.md)
+- [cart-4. A refund oversold a pool that was made anew](cart-4-a-refund-oversold-a-later-pool.md) **open** in part
 - [shop-2. A sold cart was called `void` once it had been deleted](shop-2-a-deleted-cart-was-called-void.md) **open** in part
 - [suspect-14. A pending cart could not be refunded, and was sold afterwards](suspect-14-a-cart-was-sold-after-its-refund.md)
 - [cart-2. Carts that waited for a dead group stopped all others](cart-2-carts-of-a-dead-group-stopped-all.md)
@@ -632,10 +632,10 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [suspect-4. `CANCEL` at a node said `not-applied` of a write that had committed behind `--tag`](suspect-4-a-cancel-missed-the-tags-group.md)
 - [resend-5. A pipeline that had stopped moving was not found by its copy](resend-5-a-pipeline-that-had-stopped-was-not-listed.md)
 - [J215. While the cluster is slow, a proxy's write with `ONCE` can be later than a lease](J215-a-a-slow-cluster-lengthens-a-proxys-lease.md) **open**
-- [ledger8-4. A blocked read said that nothing came, from old state](ledger8-4-a-blocked-read-said-nothing-came.md)
+- [ledger8-4. A blocked read said that nothing came, from old state](ledger8-4-a-blocked-read-said-nothing-came.md) **open** in part
 - [suspect-15. Input behind a blocked read ended it with null](suspect-15-input-ended-a-blocked-read.md)
-- [field-6. Three replies differed from Redis's, and `INFO` had constants](field-6-three-replies-differed-from-redis.md)
-- [types-5. One frozen consumer kept all others waiting](types-5-a-frozen-consumer-starved-the-others.md)
+- [field-6. Three replies differed from Redis's, and `INFO` had constants](field-6-three-replies-differed-from-redis.md) **open** in part
+- [types-5. One frozen consumer kept all others waiting](types-5-a-frozen-consumer-starved-the-others.md) **open** in part
 - [ledger8-2. Writes to another tag delayed a blocked read](ledger8-2-a-busy-tag-delayed-blocked-reads.md)
 - [conn9-3. Subscribers stayed open and got nothing](conn9-3-subscribers-stayed-open-and-deaf.md)
 - [conn9-5. `PUBLISH` counted a subscriber that did not get the message](conn9-5-publish-counted-a-subscriber-too-early.md)
@@ -684,8 +684,13 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [ops9-4. The undo of an interrupted `delete` refunded a cart twice](ops9-4.md)
 - [ops9-5. `load` passed lines that the cluster refuses, and `restore --tag` refused a show for one wide entry](ops9-5.md)
 - [ops9-7. A refund between a show's deletion and its undo was lost](ops9-7.md)
-- [conn9-1. About 700 due jobs stopped a BullMQ queue for good](conn9-1.md)
+- [conn9-1. About 700 due jobs stopped a BullMQ queue for good](conn9-1.md) **open** in part
 - [conn9-2. BullMQ ran a job that had succeeded again, and then called it failed](conn9-2.md)
 - [twins10-1. An upgrade guessed at old entries](twins10-1-an-upgrade-guessed-at-old-entries.md) **limit**
 - [twins10-3. `finalize` did not compare the replicas](twins10-3-finalize-did-not-compare.md)
 - [twins10-4. A script of exactly 500,000 steps was logged though it was ambiguous](twins10-4-a-script-at-its-very-last-step.md)
+- [cart10-1. Waits for a dead group's large carts hold up those of healthy groups](cart10-1-large-carts-waited-for-a-dead-group.md) **open**
+- [cart10-2. After a load, a refund oversold a later pool again](cart10-2-a-load-brought-back-the-oversale.md)
+- [cart10-3. After a load, refunds returned no units](cart10-3-refunds-returned-no-units-after-a-load.md)
+- [cart10-4. Before `finalize`, a transaction that only reads was refused](cart10-4-a-read-only-transaction-was-refused.md)
+- [cart10-5. A frozen consumer on a tagged connection kept all others waiting](cart10-5-a-tagged-consumer-starved-the-others.md)

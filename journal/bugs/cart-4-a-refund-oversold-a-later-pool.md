@@ -6,10 +6,12 @@
 
 **Cause.** A refund, and the release of a void cart, went to whichever pool had the key.
 
-**Fix.** From level 12 on, a new pool records the version at which it was made. Units go back only to a pool that is not newer than the part's mark. The sale moves the mark, so it first notes any pool that has become newer since the lock. An extract of a tag lists its pools first, so that they are older than the marks when it is loaded.
+**Fix.** From level 12 on, a pool has an origin, and a lock names those of its pools. The first fix compared versions, and [failed](../490-a-cart-names-its-pools.md).
 
 **What failed.** A pool's ID is that version too. But a restore to other groups gives it a new one, just above the version of the restore, where it cannot be told from that of a new pool. No refund after such a restore returned its units.
 
-**Cost.** A new pool has 8 bytes more. If only a pool is loaded again, earlier carts return no units to it. A pool that was made below level 12 has no such version, and is refunded as before.
+**Cost.** A new pool has 8 bytes more. A pool that was made below level 12 has no origin, and is refunded as before. Nothing recorded which pool such a cart had.
 
 **Tests.** TestACartReturnsNoUnitsToALaterPool and TestARestoreToOtherGroupsKeepsPoolsApart fail without the fix. TestEntriesOfLevel11HaveNoneOfTheCartsGuards holds the old rule. The model's script passes.
+
+**Expected to fail:** TestPoolsOfLevel11AreKeptApart

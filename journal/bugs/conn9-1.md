@@ -5,3 +5,6 @@
 - **Cause.** The script promotes up to 1,000 jobs at once, which takes 727,000 steps. It was undone, so the backlog stayed.
 - **Fix.** From level 12, sources and commands have 1,500,000 further steps. [Journal 481](../481-steps-for-the-batches-of-job-queues.md) has the measurements and the cost.
 - **Tests.** `TestAScriptHasStepsForTheBatchesOfAJobQueue`, and `TestAScriptOfAnEarlierLevelHasNoFurtherSteps`.
+- **Open.** `drain()`, and `clean()` without a limit, have no fixed batch, and still pass the limit.
+
+**Expected to fail:** TestAScriptDrainsALongQueue

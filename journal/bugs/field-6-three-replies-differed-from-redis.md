@@ -11,3 +11,5 @@
 **Cost.** A blocking pop, and an `XREAD` of several keys, still end with `WRONGTYPE`. To wait on, they would have to pass over that key, or they would hide the others.
 
 **Tests.** TestAWaitOutlastsAKeyOfAnotherType, TestAnIntersectionWeighsInfinityAsRedisDoes and TestInfoSaysWhoIsBlockedAndWhetherItLoads fail without the fix. The model's script passes.
+
+**Expected to fail:** TestAPopOutlastsAKeyOfAnotherType

@@ -13,3 +13,5 @@
 **Cost.** One more read for each wait that finds nothing. With `BLOCK 0`, a wait at a node that is cut off is still silent until the cut ends.
 
 **Tests.** TestAWaitSaysThatNothingCameOnlyAfterALastLook fails without the fix. The model's script gets `REFUSED`.
+
+**Expected to fail:** TestAWaitWithoutAnEndIsRefusedInACut

@@ -10,6 +10,8 @@
 
 **What failed.** The first version judged a waiter only when it parked. The frozen one never got so far.
 
-**Cost.** A tagged connection counts only with over 16 KiB unsent, or thousands of its waiters would wake at each change. One whose later replies pile up after it has parked still holds up its line.
+**Cost.** A tagged connection counts only with over 16 KiB unsent, or thousands of its waiters would wake at each change. One whose socket is full with less than that unsent still holds up its line. [Later replies](cart10-5-a-tagged-consumer-starved-the-others.md) count too.
 
 **Tests.** TestAWaiterThatMayStallHoldsUpNoOther fails without the fix. In the model's script the others get all 20.
+
+**Expected to fail:** TestAWaiterWhoseSmallReplyIsStuckHoldsUpNoOther

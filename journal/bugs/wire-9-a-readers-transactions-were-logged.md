@@ -8,8 +8,10 @@
 
 **Fix.** A transaction without writes or watches is one joined read, for every role. No other `EXEC` is taken from a reader. A joined read stops after 1 MiB, which suits a proxy's pipeline but not a transaction. So a transaction's begins with a query that no command gives, and from level 12 on that raises the limit to 4 MiB.
 
-**Not chosen.** A new command of level 12 would be plainer. But a proxy does not know the level, and so could not tell which of the two to send.
+**Not chosen.** A new command of level 12 would be plainer. We wrongly took a proxy not to know the level.
 
-**Cost.** Until `finalize`, such a transaction gets an error if 1 MiB of replies come before its last read. A reader cannot send one of over 16,381 reads.
+**Cost.** Until `finalize`, such a transaction [is still logged](cart10-4-a-read-only-transaction-was-refused.md), so the bug stays until then. A reader cannot send one of over 16,381 reads.
 
 **Tests.** TestATransactionThatOnlyReadsIsNotLogged fails without the fix. The model's script made 1,500 reads, and no hold was refused.
+
+**Expected to fail:** TestBeforeFinalizeAReadersTransactionIsNotLogged

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/core/kv"
 	"github.com/tallyhoe/verdict/internal/lab/mark"
+	"github.com/tallyhoe/verdict/internal/lab/oldcart"
 	"github.com/tallyhoe/verdict/internal/model/cart"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/syntax"
@@ -71,7 +72,73 @@ func TestACartReturnsNoUnitsToALaterPool(t *testing.T) {
 		if got, want := g.do("POOL {a}pool"), fmt.Sprintf("[:10 :%d :0]", c.sold); got != want {
 			t.Errorf("%q: the pool is %s, want %s", c.steps, got, want)
 		}
-		g.expect(t, "EXISTS "+cart.EndedPools("{a}", "ann")+" -> :0")
+		g.expect(t, "EXISTS "+cart.Pools("{a}", "ann")+" -> :0")
+	}
+}
+
+func TestANewVersionOfAMarkGivesNoUnitsToALaterPool(t *testing.T) {
+	g := lockAnnsCart(t)
+	g.step(cart.Sell)
+	g.sellOutANewPool(t)
+	g.expect(t, "EXPIRE "+cart.Mark("{a}", "ann")+" 999999 -> :1")
+	g.step(cart.Refund)
+	g.expect(t, "POOL {a}pool -> [:10 :10 :0]")
+}
+
+func TestAnOldGatewaysScriptReturnsUnitsOnlyToTheirPool(t *testing.T) {
+	parts, _ := cart.Describe([]cart.Item{{Key: "{a}pool", Units: "2"}})
+	for _, c := range []struct {
+		steps string // those in capitals are the cluster's
+		sold  int
+	}{
+		{"lock void", 0}, {"LOCK void", 0}, {"lock sold REFUND", 0},
+		{"lock anew void", 10}, {"LOCK anew void", 10}, {"lock anew VOID", 10}, {"lock anew sold REFUND", 10},
+	} {
+		g := newGroup()
+		g.expect(t, "POOLLIMIT {a}pool 10 -> +OK", "RESERVE {a}pool ann 2 PX 1000 -> :1")
+		for _, step := range strings.Fields(c.steps) {
+			if lower := strings.ToLower(step); lower != step {
+				g.step(cart.Step(lower))
+			} else if step == "anew" {
+				g.sellOutANewPool(t)
+			} else {
+				g.write(script("eval", oldcart.Script, fmt.Sprintf("1 {a} %s ann %s %s 1", step, annsList, parts)))
+			}
+		}
+		if got, want := g.do("POOL {a}pool"), fmt.Sprintf("[:10 :%d :0]", c.sold); got != want {
+			t.Errorf("%s: the pool is %s, want %s", c.steps, got, want)
+		}
+		g.expect(t, "EXISTS "+cart.Pools("{a}", "ann")+" -> :0")
+	}
+}
+
+func TestACartOfLevel11ReturnsNoUnitsToAPoolOfLevel12(t *testing.T) {
+	for _, soldAt11 := range []bool{false, true} {
+		g := newGroupAtLevel11()
+		g.expect(t, "POOLLIMIT {a}pool 10 -> +OK", "RESERVE {a}pool ann 2 PX 1000 -> :1")
+		g.step(cart.Lock)
+		if soldAt11 {
+			g.step(cart.Sell)
+		}
+		g.begin(kv.Stamp{})
+		g.sellOutANewPool(t)
+		g.step(cart.Sell)
+		g.step(cart.Refund)
+		g.expect(t, "POOL {a}pool -> [:10 :10 :0]")
+	}
+}
+
+func TestPoolsOfLevel11AreKeptApart(t *testing.T) {
+	open := mark.OpenBug(t, "cart-4", `the pool is \[:10 :8 `)
+	g := newGroupAtLevel11()
+	g.expect(t, "POOLLIMIT {a}pool 10 -> +OK", "RESERVE {a}pool ann 2 PX 1000 -> :1")
+	g.step(cart.Lock)
+	g.step(cart.Sell)
+	g.sellOutANewPool(t)
+	g.begin(kv.Stamp{})
+	g.step(cart.Refund)
+	if got := g.do("POOL {a}pool"); got != "[:10 :10 :0]" {
+		open.Errorf("the pool is %s", got)
 	}
 }
 
@@ -113,7 +180,7 @@ func TestACartThatWasDeletedLongAgoDoesNotBeginAgain(t *testing.T) {
 
 func TestARefundThatOvertakesItsConfirmHolds(t *testing.T) {
 	g := newGroup()
-	g.expect(t, "CART REFUND ann -> -BADCART…", "CART REFUND ann -> -BADCART…", annsCart+" -> +OK", "CART REFUND ann -> :0",
+	g.expect(t, "CART REFUND ann -> :1", "CART REFUND ann -> -BADCART…", annsCart+" -> +OK", "CART REFUND ann -> :0",
 		"EXISTS "+annsList.EarlyRefund("ann")+" -> :0")
 	g.closeAnn(cart.Sold)
 	g.expect(t, "GET "+annsList.Record("ann")+" -> $refunding…")

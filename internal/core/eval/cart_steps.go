@@ -17,7 +17,7 @@ import (
 //  1. A mark changes in the same write as its items, and never expires.
 //  2. A step changes items only if it changes their mark. So it may be repeated at any time, even if the cart's name has new holds.
 //  3. No step fails, whatever its keys have become.
-//  4. Units go back only to the pool that they came from, and not to a later one under its key.
+//  4. Units go back only to the pool that they came from, and not to another under its key. See [origins].
 
 // A cartPart is one of a cart's, during a step.
 type cartPart struct {
@@ -112,6 +112,7 @@ func (p *cartPart) lacksHold(it cart.Item) bool {
 
 // lock ends the expiry of the seats, and claims the units.
 func (p *cartPart) lock() {
+	before := len(p.t.effects)
 	for _, it := range p.Items {
 		if it.Units == cart.Seat {
 			p.t.putText(it.Key, p.seatValue(cart.Locked), 0)
@@ -119,6 +120,7 @@ func (p *cartPart) lock() {
 			p.t.endHold(command.Step{Op: command.Claim, Key: []byte(it.Key), Value: []byte(p.name)})
 		}
 	}
+	p.t.namePools(p.Tag, p.name, before)
 	p.setMark(cart.Locked)
 }
 
@@ -126,37 +128,28 @@ func (p *cartPart) sell() {
 	if p.mark == cart.Sold {
 		return
 	}
-	var ended []byte
-	for i, it := range p.Items {
+	for _, it := range p.Items {
 		if it.Units == cart.Seat && p.hasSeat(it) {
 			p.t.putText(it.Key, p.seatValue(cart.Sold), 0)
-		} else if it.Units != cart.Seat && p.hasNewerPool(it) {
-			ended = append(ended, byte(i))
 		}
 	}
-	if ended != nil { // the mark is about to be newer than those too
-		p.t.putText(cart.EndedPools(p.Tag, p.name), string(ended), 0)
+	if p.t.guardsCarts() && p.hasUnits() && p.t.originsOf(p.Tag, p.name).named == nil { // it was locked below level 12
+		p.t.putText(cart.Pools(p.Tag, p.name), "0", 0)
 	}
 	p.setMark(cart.Sold)
 }
 
-// hasNewerPool reports whether an item's pool was made after the mark was last set.
-func (p *cartPart) hasNewerPool(it cart.Item) bool {
-	if !p.t.guardsCarts() {
-		return false
-	}
-	pool, _ := p.t.pool([]byte(it.Key))
-	return pool.Born > p.t.Get([]byte(cart.Mark(p.Tag, p.name))).Version
+func (p *cartPart) hasUnits() bool {
+	return slices.ContainsFunc(p.Items, func(it cart.Item) bool { return it.Units != cart.Seat })
 }
 
 // release gives back whatever the part has: its holds, its locks or its sale.
 func (p *cartPart) release(mark cart.State) {
-	ended := ""
-	if p.mark == cart.Sold && p.t.guardsCarts() {
-		ended = p.t.text(cart.EndedPools(p.Tag, p.name))
-		p.t.Delete([]byte(cart.EndedPools(p.Tag, p.name)))
+	if p.t.guardsCarts() && p.mark != "" && p.hasUnits() {
+		p.t.returning = p.t.originsOf(p.Tag, p.name)
+		p.t.Delete([]byte(cart.Pools(p.Tag, p.name)))
 	}
-	for i, it := range p.Items {
+	for _, it := range p.Items {
 		switch {
 		case it.Units == cart.Seat:
 			if p.hasSeat(it) {
@@ -164,11 +157,11 @@ func (p *cartPart) release(mark cart.State) {
 			}
 		case p.mark == "":
 			p.t.endHold(command.Step{Op: command.Unreserve, Key: []byte(it.Key), Value: []byte(p.name)})
-		case strings.IndexByte(ended, byte(i)) >= 0 || p.hasNewerPool(it):
 		case (p.mark == cart.Locked || p.mark == cart.Sold) && it.Count() > 0:
 			refund(p.t, [][]byte{nil, []byte(it.Key), []byte(it.Units)})
 		}
 	}
+	p.t.returning = nil
 	p.setMark(mark)
 }
 

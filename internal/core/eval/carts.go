@@ -66,7 +66,7 @@ var (
 	errNotYet      = value.ErrorOf("ERR this group's leader has not yet heard that the upgrade is finalized; try again")
 	errDeletedCart = value.ErrorOf("BADCART that name belongs to a cart whose record has been deleted, so its result is not known")
 	errNoResult    = value.ErrorOf("ERR the outbox has no ID left for the cart's result; read it to its end, and delete it")
-	errNoCartYet   = value.ErrorOf("BADCART there is no cart of that name; if one begins, it will be refunded")
+	errNoCartYet   = value.ErrorOf("BADCART there is no cart of that name; an earlier call has ordered its refund, should one begin")
 	errNoCart      = value.ErrorOf("BADCART there is no cart of that name")
 )
 
@@ -138,26 +138,18 @@ func (t *Tx) takeEarlyRefund(list cart.List, name string) {
 	}
 }
 
-// keepsEffects reports whether the reply v of call c is the one error that has an effect. A refund that finds no cart cannot
-// tell whether its confirm is on its way, or the cart was deleted long ago. So it can give no result, and must still leave its wish.
-func keepsEffects(c command.Call, v value.Value) bool {
-	return c.Number() == syntax.CartRefund.Number && v.Kind == value.Error && bytes.Equal(v.Body, errNoCartYet.Body)
-}
-
 // record-key name. The reply is 1 if this call has asked for the refund, and 0 if there is nothing more to refund.
 func refundCart(t *Tx, args [][]byte) value.Value {
 	name := string(args[2])
 	switch r := t.record(cart.ListOf(name), name); {
 	case t.rules.Level < cluster.CartLevel: // an old gateway's script could close the record unseen
 		return errNotYet
-	case r.state == "":
-		if !t.guardsCarts() || t.wasDeleted(r.list, name) {
-			return errNoCart
-		}
-		if early := r.list.EarlyRefund(name); !t.Get([]byte(early)).Present() {
-			t.putText(early, "", 0)
-		}
+	case r.state == "" && (!t.guardsCarts() || t.wasDeleted(r.list, name)):
+		return errNoCart
+	case r.state == "" && t.Get([]byte(r.list.EarlyRefund(name))).Present(): // so a caller that repeats a wrong name comes to an end
 		return errNoCartYet
+	case r.state == "": // its confirm may be on its way
+		t.putText(r.list.EarlyRefund(name), "", 0)
 	case r.state == cart.Sold:
 		t.putRecord(r, cart.Refunding)
 	case r.state == cart.Open && !r.wantsRefund: // its buyer may have been told that it is sold

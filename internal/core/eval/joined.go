@@ -14,7 +14,8 @@ func init() { defineRow(syntax.Joined, joined) }
 func joined(t *Tx, args [][]byte) value.Value {
 	var body, encoded []byte
 	var items command.Items
-	whole := t.rules.Level >= cluster.WholeJoinLevel && syntax.AsksForWhole(args[2])
+	// An idle group may have no entry of the cluster's level yet.
+	whole := (t.unlogged || t.rules.Level >= cluster.WholeJoinLevel) && syntax.AsksForWhole(args[2])
 	for _, word := range args[2:] {
 		full := len(body) > command.MaxItems || t.work > WorkOfBytes(command.MaxItems)
 		if whole { // each answer has the overhead of an item, which a logged transaction's has not

@@ -46,3 +46,14 @@ func TestJoinedReadsAreAnsweredAsEachIsAlone(t *testing.T) {
 		}
 	}
 }
+
+func TestAGroupThatIsIdleSinceFinalizeAnswersAWholeTransaction(t *testing.T) {
+	g := newGroupAtLevel11()
+	g.expect(t, "HSET {t}big a "+strings.Repeat("v", command.MaxValue)+" -> :1")
+	read, _ := parse("HVALS {t}big")
+	e, whole := new(eval.Evaluator), syntax.JoinWhole([]command.Query{read.Query, read.Query})
+	count := func(items command.Items) int { return len(slices.Collect(syntax.Joined.Reply(items).Elements())) - 1 }
+	if alone, inEntry := count(e.Read(g.KV, nil, whole, 0)), count(e.ReadInEntry(g.KV, nil, whole, command.MaxReply)); alone != 2 || inEntry != 1 {
+		t.Errorf("got %d answers, and %d in an entry of level 11; want 2 and 1", alone, inEntry)
+	}
+}

@@ -13,6 +13,7 @@ import (
 func init() {
 	define("pool", showPool)
 	define("poollimit", poolLimit)
+	define("poolorigin", poolOrigin)
 	define("refund", refund)
 }
 
@@ -36,7 +37,7 @@ func (t *Tx) putPool(key []byte, p pool) (id uint64) {
 	if p.ID == 0 {
 		p.ID = t.version() + 1
 		if t.guardsCarts() {
-			p.Born = p.ID
+			p.Origin = p.ID
 		}
 	}
 	var encoded [4 * 8]byte
@@ -146,6 +147,21 @@ func poolLimit(t *Tx, args [][]byte) value.Value {
 	return value.Of(value.OK)
 }
 
+// POOLORIGIN pool n
+func poolOrigin(t *Tx, args [][]byte) value.Value {
+	p, ok := t.pool(args[1])
+	switch {
+	case !ok:
+		return value.Of(value.WrongType)
+	case p.ID == 0:
+		return value.Int(0)
+	}
+	origin, _ := syntax.ParseUnits(args)
+	p.Origin = uint64(origin)
+	t.putPool(args[1], p)
+	return value.Int(1)
+}
+
 // REFUND pool n
 func refund(t *Tx, args [][]byte) value.Value {
 	p, ok := t.pool(args[1])
@@ -154,6 +170,9 @@ func refund(t *Tx, args [][]byte) value.Value {
 	}
 	asked, _ := syntax.ParseUnits(args)
 	units := min(asked, p.Sold)
+	if t.returning != nil && !t.returning.has(p) {
+		units = 0
+	}
 	if units > 0 {
 		p.Sold -= units
 		t.putPool(args[1], p)

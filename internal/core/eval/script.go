@@ -47,7 +47,9 @@ func runScript(t *Tx, args [][]byte, readOnly bool) value.Value {
 	}
 	record, ofCart := t.recordOfScript(s.Keys, s.Args)
 	draws, unsureSeed := t.scripts.Draws(), t.old.steps.Most > 0
+	endStep := t.beginStepOfScript(s.Keys, s.Args)
 	reply := lua.Run(s, host, &t.scripts)
+	endStep()
 	t.old.drew = t.old.drew || unsureSeed && t.scripts.Draws() > draws
 	if ofCart && len(t.prefix) == 0 {
 		reply = t.followScript(record, reply)

@@ -1,11 +1,13 @@
 package eval_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/tallyhoe/verdict/internal/core/kv"
 	"github.com/tallyhoe/verdict/internal/core/machine"
+	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/command"
 )
@@ -31,6 +33,26 @@ func TestAScriptHasStepsForTheBatchesOfAJobQueue(t *testing.T) {
 	g.expectScript(t, finishJob, "1 {q}", ":1000")
 	g.expectScript(t, "while true do redis.call('incrbyfloat', KEYS[1], 1) end", "1 {q}", "2,000,000 steps")
 	g.expectScript(t, "for i = 1, 1e6 do end", "1 {q}", "500,000 steps")
+}
+
+// Like BullMQ's drain, the script removes every waiting job.
+func TestAScriptDrainsALongQueue(t *testing.T) {
+	open := mark.OpenBug(t, "conn9-1", "steps")
+	const drain = `for _, id in ipairs(redis.call('lrange', KEYS[1], 0, -1)) do
+		local job = KEYS[1] .. ':' .. id
+		redis.call('hmget', job, 'parentKey', 'parent')
+		redis.call('hget', job, 'deid')
+		redis.call('del', job, job .. ':logs', job .. ':dependencies', job .. ':processed', job .. ':failed', job .. ':unsuccessful')
+	end
+	return redis.call('del', KEYS[1])`
+	g := newGroup()
+	for i := range 10_000 {
+		g.do(fmt.Sprint("RPUSH {q} ", i))
+		g.do(fmt.Sprint("HSET {q}:", i, " name mail"))
+	}
+	if got := show(g.write(script("eval", drain, "1 {q}"))); got != ":1" {
+		open.Errorf("got %s", got)
+	}
 }
 
 func TestAScriptOfAnEarlierLevelHasNoFurtherSteps(t *testing.T) {

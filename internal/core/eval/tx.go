@@ -21,6 +21,8 @@ type Tx struct {
 	rules kv.Rules
 	asOf  int64 // from which times to live count
 
+	unlogged bool // it is a read that no other replica repeats
+
 	words      [][]byte // of the calls under way
 	copies     []byte   // of keys and values in effects
 	holdName   []byte   // or a row's key, or the stem of seats
@@ -33,6 +35,8 @@ type Tx struct {
 
 	prefix syntax.Prefix // of all keys of the command, if that is to hide it
 
+	returning *origins // of the part of a cart that is being released, or nil
+
 	knownConsumer bool // the last consumer of a stream that a command has named was there already, and may pass the memory limit
 	beyond        bool // a script was refused something that Redis might have done
 }
@@ -40,7 +44,7 @@ type Tx struct {
 func (t *Tx) begin(view kv.View, asOf int64) {
 	t.reset(view)
 	t.scripts.Reset()
-	t.prefix, t.scriptsRun = nil, 0
+	t.prefix, t.returning, t.scriptsRun = nil, nil, 0
 	t.rules, t.knownConsumer = view.Rules(), false
 	t.asOf, t.copies, t.draws = max(asOf, t.rules.Stopwatch), reuse(t.copies), 0
 }

@@ -146,7 +146,7 @@ func TestNoCommandRepeatedToItsLimitDoesUnboundedWork(t *testing.T) {
 		"incrbyfloat long 0;copy long k replace", "incrbyfloat huge 1e4900", "increx long byfloat 2 ubound 1",
 		"expireat big 9999999999", "pexpireat big 9999999999999", "rename big k;rename k big", "renamenx big k;renamenx k big", "copy big k#", "copy big k replace",
 		"type big", "getrange big 0 -1", "substr big # #", "expiretime big", "pexpiretime big",
-		"reserve p# t 1 px 99 limit 1", "reserve p t 1 px 99 limit 99999;claim p t", "unreserve big t", "refund big 1", "poollimit p# 1", "pool big",
+		"reserve p# t 1 px 99 limit 1", "reserve p t 1 px 99 limit 99999;claim p t", "unreserve big t", "poolorigin big 1", "refund big 1", "poollimit p# 1", "pool big",
 		"copy big k#;hset h # v;hmset h @ v;hsetnx h x# v;hdel h #", "hincrby h # 1;hincrbyfloat h x 1e4900", "hset h # v;copy h k replace",
 		"hset h # v;hgetall h", "hset h # v;hkeys h;hvals h", "hset h # v;hscan h 0 count 9999 match x", "hset h # v;hrandfield h -9999",
 		"hset h # v;hget h #;hmget h # @;hexists h #;hstrlen h #;hlen h",

@@ -15,7 +15,7 @@ const root = "../../.."
 var (
 	testName  = regexp.MustCompile(`\bTest[A-Z]\w*`)
 	bugMark   = regexp.MustCompile(`mark\.OpenBug(?:AtTimes)?\(\w+, "([\w-]+)"`)
-	issueLink = regexp.MustCompile(`\[Details\]\(\.\./(journal/bugs/([a-z]+-\d+|\w+)-[^)]*)\)`)
+	issueLink = regexp.MustCompile(`\[Details\]\(\.\./(journal/bugs/([a-z]+\d*-\d+|\w+)[-.][^)]*)\)`)
 	openTests = regexp.MustCompile(`(?m)^\*\*Expected to fail:\*\* .*$`)
 )
 

@@ -10,7 +10,7 @@
 //	{carts:N}:unfinished     a sorted set of the carts that are open or refunding, in the order in which they became so
 //	{carts:N}:outbox         a stream of results
 //	{tag}/cart:NAME          a part's mark: lock, sold, void or refunded
-//	{tag}/cart:NAME:ended    the places of the part's items whose pools were made anew between its lock and its sale, if any were
+//	{tag}/cart:NAME:pools    the origins of the pools whose units the part has, in decimal, from its lock until it is released
 //	verdict/cart:NAME:{tag}  a note, which expires. It names the other parts, and tells a key that was deleted from one that was lost
 //
 // Gateways of 1b9dac7c change the record, the open key, marks and notes with a script of their own, so those keep its forms.
@@ -94,8 +94,8 @@ func (l List) Outbox() string { return string(l) + ":outbox" }
 // Mark returns the key of a part's mark.
 func Mark(tag, name string) string { return tag + "/cart:" + name }
 
-// EndedPools returns the key that lists a part's pools which had ended when it was sold.
-func EndedPools(tag, name string) string { return Mark(tag, name) + ":ended" }
+// Pools returns the key that names a part's pools.
+func Pools(tag, name string) string { return Mark(tag, name) + ":pools" }
 
 // Note returns the key of the note beside a mark or a record.
 func Note(tag, name string) string { return "verdict/cart:" + name + ":" + tag }

@@ -33,7 +33,7 @@ const (
 	NodeCheckLevel  Level = 11 // one check confirms the reads of all the groups that a node leads
 
 	ListLevel         Level = 12 // lists, the pops that block, messages, cmsgpack, and scripts of over 32 KiB
-	CartGuardLevel    Level = 12 // carts heed deleted records, early refunds and new pools, and an outbox's exemptions have bounds
+	CartGuardLevel    Level = 12 // carts heed deleted records, early refunds and the origins of pools, and an outbox's exemptions have bounds
 	ZInterLevel       Level = 12 // an intersection treats an infinite score with the weight 0 as Redis does
 	WholeJoinLevel    Level = 12 // a joined read can answer for a whole transaction
 	MemberChargeLevel Level = 12 // a range is charged for the members that it yields; ZSCAN's cursor names its collection

@@ -9,7 +9,7 @@ import (
 // that a hold changes, expires and enters a snapshot by itself. Numbers take 8 bytes, little-endian.
 //
 //	type         key                      value
-//	Pool         the client's             ID | limit | sold | born, which a pool from below level 12 lacks
+//	Pool         the client's             ID | limit | sold | origin, which a pool from below level 12 lacks
 //	Hold         reserved | ID | token    units
 //	DeletedPool  reserved | 0 | ID
 
@@ -23,19 +23,19 @@ func Reserved(key []byte) bool { return bytes.HasPrefix(key, []byte(reserved)) }
 type PoolValue struct {
 	ID          uint64 // the version at which it was created, so a later pool of the same name has other holds
 	Limit, Sold int64
-	Born        uint64 // its first ID, since a restore to other groups gives it another; or 0
+	Origin      uint64 // its first ID, by which carts name it, since a load or a restore to other groups gives it another; or 0
 }
 
 // PoolOf decodes the value of a Pool.
 func PoolOf(value []byte) PoolValue {
-	return PoolValue{ID: number(value, 0), Limit: int64(number(value, 8)), Sold: int64(number(value, 16)), Born: number(value, 24)}
+	return PoolValue{ID: number(value, 0), Limit: int64(number(value, 8)), Sold: int64(number(value, 16)), Origin: number(value, 24)}
 }
 
 // Append appends p's encoding.
 func (p PoolValue) Append(dst []byte) []byte {
 	dst = AppendUnits(AppendUnits(binary.LittleEndian.AppendUint64(dst, p.ID), p.Limit), p.Sold)
-	if p.Born != 0 {
-		dst = binary.LittleEndian.AppendUint64(dst, p.Born)
+	if p.Origin != 0 {
+		dst = binary.LittleEndian.AppendUint64(dst, p.Origin)
 	}
 	return dst
 }

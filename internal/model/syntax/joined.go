@@ -23,7 +23,7 @@ func Join(queries []command.Query) command.Query {
 }
 
 // JoinWhole is [Join] for the reads of a transaction. It puts first a query that no command gives, whose answer is to be dropped.
-// From [cluster.WholeJoinLevel] on, that raises the limits to those of a transaction. Below it, it is a read like any other.
+// That raises the limits to those of a transaction. It needs [cluster.WholeJoinLevel].
 func JoinWhole(queries []command.Query) command.Query {
 	marker := command.NewMixed(nil, 0)
 	for key := range queries[0].Keys() {

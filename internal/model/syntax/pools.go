@@ -61,7 +61,7 @@ func holdStep(op command.Op, pool, token []byte) (s command.Step, err error) {
 	return command.Step{Op: op, Key: pool, Value: token}, nil
 }
 
-// ParseUnits returns the number in REFUND pool n, or in POOLLIMIT pool max.
+// ParseUnits returns the number in REFUND, POOLLIMIT or POOLORIGIN.
 func ParseUnits(args [][]byte) (int64, error) { return parseUnits(args[2]) }
 
 func parseUnits(word []byte) (int64, error) {

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/request"
 )
@@ -68,6 +69,27 @@ func TestAWaitOutlastsAKeyOfAnotherType(t *testing.T) {
 	other.expect("SET s text", "OK")
 	r.endWaits()
 	waiter.want("nil")
+}
+
+func TestAPopOutlastsAKeyOfAnotherType(t *testing.T) {
+	open := mark.OpenBug(t, "field-6", "WRONGTYPE")
+	r, waiter, other := startBlocking(t, "BLPOP l 0")
+	other.expect("SET l text", "OK")
+	r.endWaits()
+	if got := waiter.receive(); got != "nil" {
+		open.Errorf("got %s", got)
+	}
+}
+
+func TestAWaitWithoutAnEndIsRefusedInACut(t *testing.T) {
+	open := mark.OpenBug(t, "ledger8-4", "it still waits")
+	r, _, _ := startBlocking(t, "XREAD BLOCK 0 STREAMS s $")
+	refused := 0
+	r.with(func() { r.override = func(req *request.Request) { req.Refused, refused = true, refused+1 } })
+	eventually(t, "many reads are refused, or the wait ends", func() bool { return r.get(&refused) > 20 || r.Blocked.Load() == 0 })
+	if r.Blocked.Load() > 0 {
+		open.Errorf("it still waits")
+	}
 }
 
 func TestInputBehindAWaitDoesNotEndItWithNothing(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/cart"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/request"
@@ -55,5 +56,27 @@ func TestWaitsForLargeCartsHaveFewReadsOpen(t *testing.T) {
 	r.stall(tag, false)
 	for _, c := range clients {
 		c.want(times(waits, "sold")...)
+	}
+}
+
+func TestWaitsForASilentGroupLeaveOtherLargeCartsATurn(t *testing.T) {
+	open := mark.OpenBug(t, "cart10-1", "all turns")
+	const conns, parts = largeLooksOfServer / largeLooksOfConn, cart.FewParts + 2
+	r := start(t)
+	r.finalize()
+	tag := storeSoldCart(r.dial(), "ab", parts, 1)
+	r.stall(tag, true)
+	defer r.stall(tag, false)
+	for range conns {
+		r.dial().send(times(largeLooksOfConn, "CART WAIT ab 0")...)
+	}
+	eventually(t, "the reads wait", func() (all bool) {
+		r.with(func() {
+			all = len(r.lanes[2*cluster.GroupOf(cluster.Slot([]byte(tag)), testGroups)]) >= largeLooksOfServer*parts
+		})
+		return all
+	})
+	if len(r.largeLooks) == largeLooksOfServer {
+		open.Errorf("they have all turns of the server")
 	}
 }

@@ -117,7 +117,8 @@ while at <= #ARGV do
 	at = at + 3
 	for _ = 1, commands do
 		local last = at + tonumber(ARGV[at])
-		if write then redis.call(unpack(ARGV, at + 1, last)) end
+		local call = ARGV[at + 1] == 'POOLORIGIN' and redis.pcall or redis.call -- below level 12, a pool has none
+		if write then call(unpack(ARGV, at + 1, last)) end
 		at = last + 1
 	end
 	reply[#reply + 1] = write and '+' or '='

@@ -38,6 +38,7 @@ type line struct {
 	Value  any    `json:"value"`
 	TTL    string `json:"ttl,omitempty"`
 	Base64 bool   `json:"base64,omitempty"`
+	Origin uint64 `json:"origin,omitempty,string"` // a pool's
 
 	Restores []string `json:"restores"` // on every line, since a file may be cut down to some
 }
@@ -97,6 +98,7 @@ func (x *Extract) lineOf(state *kv.State, key string) (l line, err error) {
 	if k.Type == effect.Pool {
 		pool := effect.PoolOf(k.Value)
 		l.Value, x.Held = map[string]int64{"limit": pool.Limit, "sold": pool.Sold}, x.Held+state.Held(pool.ID)
+		l.Origin = pool.Origin
 	} else {
 		l.Value = l.valueOf(k.Type, steps)
 	}

@@ -27,7 +27,7 @@ func readJSON(text *bufio.Reader, note func(string), visit func(*record) bool) e
 		if content = bytes.TrimSpace(bytes.TrimPrefix(content, []byte("\ufeff"))); len(content) > 0 {
 			o, err := parseObject(content)
 			for name := range o.members {
-				if name != "base64" && name != "restores" && !slices.Contains(names, name) && !leftOut[name] {
+				if name != "base64" && name != "restores" && name != "origin" && !slices.Contains(names, name) && !leftOut[name] {
 					leftOut[name], err = true, cmp.Or(err, leaveOut(name, note))
 				}
 			}
@@ -174,6 +174,9 @@ func (o *object) record() *record {
 			r.tags = append(r.tags, o.word("a tag", pattern))
 		}
 	}
+	if r.tags != nil && strings.EqualFold(o.optional("type"), "pool") { // only an undo sees to it that the carts agree with the pool
+		r.steps = append(r.steps, o.origin())
+	}
 	o.err = cmp.Or(o.err, r.setTTL(o.optional("ttl")))
 	return r
 }
@@ -198,6 +201,15 @@ func (o *object) pool(v any) []step {
 	steps, err := poolSteps(o.word("the limit", limit), o.word("sold", sold))
 	o.err = cmp.Or(o.err, err)
 	return steps
+}
+
+// origin makes a pool the one that its carts name.
+func (o *object) origin() step {
+	origin, err := strconv.ParseUint(cmp.Or(o.optional("origin"), "0"), 10, 63)
+	if err != nil {
+		o.fail("the origin is no whole number; leave it as 'restore --tag' has written it")
+	}
+	return step{"POOLORIGIN", []string{strconv.FormatUint(origin, 10)}}
 }
 
 func (o *object) streamStep(words []any) (s step) {

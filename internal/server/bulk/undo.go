@@ -56,8 +56,8 @@ func isMark(key string) bool {
 	return mark
 }
 
-// marksLast returns keys with the marks of carts at the end. A refund frees items only if it finds their mark, and
-// gives units only to a pool that is older than that. So marks are the last keys to be deleted, and the last to be written.
+// marksLast returns keys with the marks of carts at the end. A refund frees items only if it finds their mark.
+// So marks are the last keys to be deleted, and the last to be written.
 func marksLast(keys []string) []string {
 	var marks, others []string
 	for _, key := range keys {
