@@ -49,7 +49,7 @@ Our first try trusted one trip of under 50 ms. A cut of 450 ms then passed, sinc
 
 - The first plain write to a leader that is over 50 ms away, and not timed by pings, waits one more round trip.
 - A client that half-closes 50 ms or more after its last command loses its unlogged writes at once, and not after 400 ms. So does one that half-closes at once, if the server takes as long to read it.
-  The manual has always asked both to use `REQ`. TestPlainWritesBeforeAHalfCloseAreExecuted injects no fault, and is now `untimed`, lest a stall of 50 ms fail it.
+  The manual asks both to use `REQ`, which that of b01ab46a did only of the second. TestPlainWritesBeforeAHalfCloseAreExecuted injects no fault, and is now `untimed`, lest a stall of 50 ms fail it.
 - A write is refused if it gets no reply for 400 ms while a later command of its connection takes as long to arrive.
 
 **That last rule first refused an ordinary load.** `redis-benchmark -P 16 -d 100000` stopped at a proxy, most likely since its commands also lie half read while it serves other connections, or while the reader waits for room.

@@ -16,6 +16,6 @@ A `REQ` without `FAILFAST` that needs a higher level is cancelled too, so its `E
 
 **Costs.** A refused write with `ONCE` is parsed twice. A `REQ` that was refused for its level needs a new ID.
 
-**Not covered.** A `REQ` gets a plain `ERR` on a connection that has asked for another database or cluster. A proxy passes on a node's `ERR` about the level to a `REQ`.
+`REQ` came under the rule [later](bugs/J432-a-req-was-told-that-nothing-had-run.md).
 
 TestNoCopyOfACommittedWriteIsToldThatNoneHasRun sends each form of write in each state.

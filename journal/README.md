@@ -349,3 +349,5 @@ Models wrote and checked all of it. An entry describes the code of its time, and
 - [480. Undoing a show with carts](480-undoing-a-show-with-carts.md)
 - [481. Steps for the batches of job queues](481-steps-for-the-batches-of-job-queues.md)
 - [490. A cart names its pools](490-a-cart-names-its-pools.md)
+- [495. What a package learns from its proxy](495-what-a-package-learns-from-its-proxy.md)
+- [496. Late writes that remain](496-late-writes-that-remain.md)

@@ -605,11 +605,11 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [wire-1. ioredis ran the script of a discarded transaction](wire-1-ioredis-ran-the-script-of-a-discarded-transaction.md)
 - [history-16b. ioredis ran part of a transaction that had no pipeline](history-16b-ioredis-ran-part-of-a-transaction-that-had-no-pipeline.md)
 - [wire-7. redis-py ran a transaction whose watch had died](wire-7-redis-py-ran-a-transaction-whose-watch-had-died.md)
-- [wire-6. go-redis's full-duplex mode passed the adapter by](wire-6-go-rediss-full-duplex-mode-passed-the-adapter-by.md)
+- [wire-6. go-redis's full-duplex mode passed the adapter by](wire-6-go-rediss-full-duplex-mode-passed-the-adapter-by.md) **open**
 - [suspect-7b. A resent pipeline read its own future](suspect-7b-a-resent-pipeline-read-its-own-future.md)
 - [wire-5. The packages had their own rule for who won](wire-5-the-packages-had-their-own-rule-for-who-won.md)
 - [shop-1. The command line called a won hold lost](shop-1-the-command-line-called-a-won-hold-lost.md)
-- [suspect-8. After fast clocks and a restore, a committed write was called not-applied](suspect-8-after-fast-clocks-and-a-restore-a-committed-write-was-called-not-applied.md)
+- [suspect-8. After fast clocks and a restore, a committed write was called not-applied](suspect-8-after-fast-clocks-and-a-restore-a-committed-write-was-called-not-applied.md) **open**
 - [clients-1. A cart lost some of its items on the way](clients-1-a-cart-lost-some-of-its-items-on-the-way.md)
 - [wire-2. The Go client took NOGROUP for a failed node](wire-2-the-go-client-took-nogroup-for-a-failed-node.md)
 - [shop-3. A blocking command ended as unknown with no fault](shop-3-a-blocking-command-ended-as-unknown-with-no-fault.md)
@@ -694,3 +694,7 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [cart10-3. After a load, refunds returned no units](cart10-3-refunds-returned-no-units-after-a-load.md)
 - [cart10-4. Before `finalize`, a transaction that only reads was refused](cart10-4-a-read-only-transaction-was-refused.md)
 - [cart10-5. A frozen consumer on a tagged connection kept all others waiting](cart10-5-a-tagged-consumer-starved-the-others.md)
+- [late10-1 and late10-2. A close passed for `nc -N` behind a later command, and on a Unix socket](late10-1-a-close-behind-waiting-input.md)
+- [late10-3. An idle client that ended TLS right behind its write was refused](late10-3-an-idle-client-with-tls.md)
+- [late10-4. A refused `ONCE id EXEC` without a slot ended its connection](late10-4-an-exec-without-a-slot.md)
+- [J432. A `REQ` was told that nothing had run, though an attempt had committed](J432-a-req-was-told-that-nothing-had-run.md)

@@ -9,6 +9,8 @@
 **Fix.** The proxy names the write `id{tag}`. `CANCEL` and `FATE` take that word at any server, as do `verdict cancel` and `verdict fate`, and go to the tag's group. An older server refuses it.
 A mark inside the ID was rejected: a random ID could bear it, and another version of UUID would change the log. No node can tell that a bare ID was used behind a tag.
 
+The packages [learn the tag](../495-what-a-package-learns-from-its-proxy.md), and name their writes so too.
+
 **Cost.** Behind `--tag`, the word after `UNKNOWN` is no bare UUID.
 
 **Test.** TestTheWordForAWriteInDoubtBehindATagLeadsToItsGroupAtANode.

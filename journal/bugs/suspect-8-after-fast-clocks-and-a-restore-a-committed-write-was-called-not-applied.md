@@ -13,3 +13,5 @@
 **Cost.** One `LOCATE` before a package's first write to each slot.
 
 **Test.** TestAnIDFromBeforeARestoreExpiresByItsTerm, and TestThePackagesResendWithATermFromBeforeTheFirstAttempt.
+
+**Expected to fail:** TestAfterARestoreAnIDWithoutATermDoesNotLookNew

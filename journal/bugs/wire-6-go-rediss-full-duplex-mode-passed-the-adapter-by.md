@@ -11,3 +11,7 @@
 **Cost.** The mode cannot be used. A connection that was opened before `Once` is not guarded.
 
 **Test.** TestNoModeOfGoRedisPassesTheAdapterBy, and TestACommandWithoutAnIDIsNeverSentWhole.
+
+That gap was looked at again. go-redis shows no open connection to a hook, and nothing closes the idle ones of its pool for pipelines. To refuse every client that has a connection would break those that only `PING` first, or set `MinIdleConns`.
+
+**Expected to fail:** TestGoRedisSendsNoBareWriteOnAConnectionFromBeforeTheAdapter
