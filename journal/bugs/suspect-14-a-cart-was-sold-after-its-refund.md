@@ -12,4 +12,4 @@
 
 **Cost.** The first refund of a wrong name takes a client's timeout. The conformance story's refund of an absent cart now has a malformed name, and TestClientsOfAllLanguagesWorkTogether checks the refused repeat in every language. The key stays if no cart ever comes. At the memory limit the refund gets `OOM`. TestAStockClientSellsAndRefundsACart refunded an absent cart and then sold it, so that refund now has another name, and is made twice.
 
-**Tests.** TestARefundThatOvertakesItsConfirmHolds fails without the fix. The model's script ends with `refunded`.
+**Tests.** TestARefundThatOvertakesItsConfirmHolds fails without the fix. The model's script ended with `refunded` after the first fix. It still passes, but its cart now never begins, and it ends with `pending`.
