@@ -12,7 +12,8 @@ A list is built on [rows](240-collections.md), as a sorted set is. But `ZPOPMIN`
 A fraction has digits of 64 bits. Halving each gap would lengthen the names by a digit after every 64 inserts before one pivot, so an insert stays near its only close neighbour.
 Names then grow only if each insert parts the last two, by a byte in four inserts.
 
-`LTRIM` makes the list anew if it keeps under a third. So a million can be cut to a hundred, which removing could not do.
+`LTRIM` makes the list anew if it keeps under a third and may not remove so many. So a million can be cut to a hundred, which removing could not do.
+At first the third alone decided. A model that tested lists found that a script could then not trim 400 elements of 50 kB to 100: the 5 MB that stayed counted as written.
 
 ## What it costs
 

@@ -187,7 +187,7 @@ func lrange(t *Tx, args [][]byte) value.Value {
 	return t.list(value.Array, s.of(c), showPayload)
 }
 
-// LTRIM key start stop makes the list anew if it keeps far less than it removes, unless there is no memory for that.
+// LTRIM key start stop makes the list anew if it may not remove so many elements, unless there is no memory for that.
 func ltrim(t *Tx, args [][]byte) value.Value {
 	c, kept, failed := t.openSpan(args[1], effect.ListType, byRank, args[2], args[3])
 	if c == nil {
@@ -197,7 +197,7 @@ func ltrim(t *Tx, args [][]byte) value.Value {
 	case removed == 0:
 	case kept.len() == 0:
 		d.clear()
-	case removed > 2*kept.len() && !t.rules.Full:
+	case removed > t.changesLeft() && removed > 2*kept.len() && !t.rules.Full:
 		if t.mayChange(kept.len()) {
 			d.keepOnly(kept)
 		}

@@ -46,6 +46,14 @@ func TestLimitsOfLists(t *testing.T) {
 	}
 }
 
+func TestATrimIsNotChargedForTheBytesThatItKeeps(t *testing.T) {
+	g := newGroup()
+	for range 400 {
+		g.do("RPUSH l " + strings.Repeat("x", 50_000))
+	}
+	g.expect(t, "EVAL return(redis.call('LTRIM',KEYS[1],0,99)) 1 l -> +OK", "LLEN l -> :100")
+}
+
 // Each way of inserting keeps the order, and takes little memory.
 func TestInsertsAtOnePlace(t *testing.T) {
 	const inserts = 1500

@@ -66,11 +66,13 @@ func (m *meter) chargeForChange() {
 
 // mayChange reports whether so many more rows may change. If not, the write fails.
 func (m *meter) mayChange(n int) bool {
-	if m.changes+n > maxChanged {
+	if n > m.changesLeft() {
 		m.passed = &errManyChanges
 	}
 	return !m.stopped()
 }
+
+func (m *meter) changesLeft() int { return maxChanged - m.changes }
 
 func (m *meter) chargeForReads(n int) {
 	m.charge(n * keyWork)
