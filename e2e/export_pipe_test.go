@@ -3,10 +3,12 @@ package e2e
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -51,6 +53,37 @@ func TestAnExportRepeatsWhatALoaderMayNotHaveStored(t *testing.T) {
 	same(t, readUntil("listed:"), "[set:brief del:brief listing: set:listed listed:]")
 	c.store("later", "cy")
 	same(t, readUntil("set:later"), "[set:later]")
+}
+
+// The pipe holds the second run up, first in its repeats and then in its listing, while keys change.
+func TestAnExportThatListsAgainSkipsNoChange(t *testing.T) {
+	t.Parallel()
+	addr, cursor := startCluster(t, local.Config{Nodes: 1, Groups: 1}).Addrs()[0], filepath.Join(t.TempDir(), "cursor")
+	c := dial(t, addr)
+	export, lines := startExport(t, addr, cursor, nil)
+	lines.readUntil("listed", "")
+	interrupt(t, export)
+
+	const plans = 8
+	for i := range plans {
+		c.store(fmt.Sprint("plan", i), strings.Repeat("x", 200_000))
+	}
+	_, lines = startExport(t, addr, cursor, nil)
+	changeAll := func() {
+		for i := range plans {
+			c.store(fmt.Sprint("plan", i), strings.Repeat("y", 100_000))
+			c.store(fmt.Sprint("order", i), "paid")
+			c.served("DEL", fmt.Sprint("order", i))
+		}
+	}
+	lines.readUntil("set", "plan")
+	changeAll()
+	lines.readUntil("listing", "")
+	lines.readUntil("set", "")
+	changeAll()
+	c.store("end", "")
+	lines.readUntil("set", "end")
+	same(t, []int{lines.kinds["del"], lines.kinds["trimmed"]}, fmt.Sprint([]int{2 * plans, 0}))
 }
 
 // A growingFile gives the whole lines of a file as they are written, until it has ended.

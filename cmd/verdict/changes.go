@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -43,7 +44,7 @@ A line has a "kind" and a "group":
 
   set, del, expired   a change, with "key" and "version"; a string's set has "value" too
   trimmed             changes to this group were missed, as they are no longer kept
-  listing             all of this group's keys follow, as sets
+  listing             all of this group's keys follow, as sets, perhaps among its changes
   listed              they have all been printed; any other key of the group is gone
 
 A key or value that is not UTF-8 comes as "key_base64" or "value_base64".`,
@@ -257,44 +258,93 @@ func (e *exporter) connect(ctx context.Context) error {
 // follow prints one group's changes, and returns why it has stopped.
 func (e *exporter) follow(ctx context.Context, g int, at place) (err error) {
 	scope := e.client.Load().WholeGroup(g)
-	var present uint64 // the index from which a group is listed again
 	for ctx.Err() == nil {
-		if at.relist {
-			if present, err = e.present(ctx, g, scope); err != nil {
-				return err
-			} else if present == indexOf(at.cursor) {
-				at = place{}
-			}
-		}
-		if at.cursor == "" {
+		switch {
+		case at.cursor == "":
 			at, err = e.list(ctx, g, scope)
-			if errors.Is(err, client.ErrClosed) {
-				continue
-			} else if err != nil {
-				return err
-			}
+		case at.relist:
+			err = e.relist(ctx, g, scope, &at)
+		default:
+			err = e.advance(ctx, g, scope, &at, math.MaxUint64, nil)
 		}
-		for page, failure := range e.client.Load().Changes(ctx, scope, at.cursor) {
-			switch {
-			case errors.Is(failure, client.ErrClosed): // connect has made another
-			case errors.Is(failure, client.ErrTrimmed):
-				at, err = place{}, e.print(g, place{}, client.Change{Kind: "trimmed"})
-			case failure != nil:
-				err = e.endure(ctx, g, failure)
-			default:
-				listed := at.listed
-				at = place{page.Cursor, listed.after(page.Changes), at.relist}
-				err = e.print(g, at, slices.DeleteFunc(e.matching(page), listed.outdates)...)
-			}
-			if err != nil {
+		if errors.Is(err, client.ErrTrimmed) {
+			at, err = place{}, e.print(g, place{}, client.Change{Kind: "trimmed"})
+		}
+		if err != nil && !errors.Is(err, client.ErrClosed) { // connect has made another
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+// advance prints a group's changes until at has reached an index. It adds their keys to changed, unless that is nil.
+func (e *exporter) advance(ctx context.Context, g int, scope client.Scope, at *place, index uint64, changed map[string]bool) error {
+	for indexOf(at.cursor) < index && ctx.Err() == nil {
+		for page, err := range e.client.Load().Changes(ctx, scope, at.cursor) {
+			if errors.Is(err, client.ErrTrimmed) {
 				return err
-			} else if at.relist && indexOf(at.cursor) >= present {
-				at = place{}
+			} else if err != nil {
+				if err := e.endure(ctx, g, err); err != nil {
+					return err
+				}
+				continue
+			}
+			listed := at.listed
+			*at = place{page.Cursor, listed.after(page.Changes), at.relist}
+			changes := slices.DeleteFunc(e.matching(page), listed.outdates)
+			if err := e.print(g, *at, changes...); err != nil {
+				return err
+			}
+			if changed != nil {
+				for _, c := range changes {
+					changed[c.Key] = true
+				}
+			}
+			if indexOf(at.cursor) >= index {
 				break
 			}
 		}
 	}
 	return ctx.Err()
+}
+
+// relist lists a group's keys again without leaving its changes, so that none is skipped. Each page waits until the
+// changes up to its moment have been printed. It then leaves out their keys, for which it may be out of date.
+func (e *exporter) relist(ctx context.Context, g int, scope client.Scope, at *place) error {
+	catchUp := func(changed map[string]bool) error {
+		present, err := e.present(ctx, g, scope)
+		if err != nil {
+			return err
+		}
+		return e.advance(ctx, g, scope, at, present, changed)
+	}
+	if err := catchUp(nil); err != nil {
+		return err
+	}
+	if err := e.print(g, place{}, client.Change{Kind: "listing"}); err != nil {
+		return err
+	}
+	changed := map[string]bool{}
+	for page, err := range e.client.Load().List(ctx, scope) {
+		if err != nil {
+			if err := e.endure(ctx, g, err); err != nil {
+				return err
+			}
+			continue
+		}
+		if err := catchUp(changed); err != nil {
+			return err
+		}
+		unchanged := slices.DeleteFunc(e.matching(page), func(c client.Change) bool { return changed[c.Key] })
+		if err := e.print(g, place{}, unchanged...); err != nil {
+			return err
+		}
+	}
+	if ctx.Err() != nil { // the listing may have been cut short
+		return ctx.Err()
+	}
+	at.relist = false
+	return e.print(g, *at, client.Change{Kind: "listed"})
 }
 
 // present returns the index that a group's log has reached.
