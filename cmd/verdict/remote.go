@@ -46,6 +46,9 @@ func newRemote(cmd *cobra.Command) *remote {
 		if cmd.Name() == "status" { // it names the cluster that it shows, and is how an operator sorts out the addresses
 			return nil
 		}
+		if verifies, _ := f.GetBool("verify"); verifies && cmd.Name() == "archive" { // it needs no cluster
+			return nil
+		}
 		return r.chooseCluster(cmd.Context())
 	}
 	return r
