@@ -26,7 +26,7 @@ The exit status is 0 only if both stores agree, and Redis took no write meanwhil
 Verdict cannot hold, that differs, or that Verdict alone has is listed with the reason.
 A key that Verdict has already is kept, so the command can be run again after a failure.
 
-A file lacks the writes after its saving, so one from before --last-write is refused.
+A file lacks the writes after its saving, so it must be from a later second than --last-write.
 Any connection makes a Redis that is at its maxmemory evict keys. Use --rdb for such a one.`,
 		Example: `  verdict import --rdb /var/lib/redis/dump.rdb --last-write 2030-05-01T10:00:00Z
   verdict import redis://10.0.0.9:6379 --redis-has-room --replace --surplus delete

@@ -21,7 +21,7 @@ import (
 
 // Load makes a Source of RDB files. Each is loaded by a server of its own, which runs program.
 // If that is empty, it tries the usual ones, since neither reads all files of the other.
-// No file may have been saved before lastWrite, which must be given.
+// Each file must have been saved in a later second than lastWrite, which must be given.
 func Load(ctx context.Context, files []string, lastWrite time.Time, program string, db int) (*Source, error) {
 	programs := []string{program}
 	if program == "" {

@@ -17,7 +17,7 @@ import (
 //
 //	RDB file = "REDIS" version | (0xfa name value)… | keys… | 0xff | sum
 
-// checkFile fails unless file was saved at or after lastWrite, and is no part of an append-only file.
+// checkFile fails unless file was saved in a later second than lastWrite, and is no part of an append-only file.
 // A server would take an absent file for an empty one.
 func checkFile(file string, lastWrite time.Time) error {
 	info, err := os.Stat(file)
@@ -39,8 +39,8 @@ func checkFile(file string, lastWrite time.Time) error {
 		return fmt.Errorf("%s belongs to an append-only file, whose later writes would be left out; give the file that SAVE writes", file)
 	case lastWrite.IsZero():
 		return fmt.Errorf("%s was saved at %s, and lacks any later write; say with --last-write when Redis took its last", file, at)
-	case saved.Before(lastWrite):
-		return fmt.Errorf("%s was saved at %s, which is before --last-write; run SAVE, and give the new file", file, at)
+	case saved.Unix() <= lastWrite.Unix(): // the file's time is in whole seconds
+		return fmt.Errorf("%s was saved at %s, which is before --last-write or in the same second; run SAVE, and give the new file", file, at)
 	}
 	return nil
 }
