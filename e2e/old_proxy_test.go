@@ -16,7 +16,8 @@ import (
 func TestAProxyIsGivenNoCollectionThatItCannotRead(t *testing.T) {
 	t.Parallel()
 	untimed(t)
-	addr := startCluster(t, local.Config{Nodes: 1, Groups: 1}).Addrs()[0]
+	node := startCluster(t, local.Config{Nodes: 1, Groups: 1}).Nodes()[0]
+	addr := node.Addr
 	c, old, later := dial(t, addr), dial(t, addr), dial(t, addr)
 	old.do("ENCODED", "CLOCK", 0)
 	later.do("ENCODED", "CLOCK", 0)
@@ -31,6 +32,7 @@ func TestAProxyIsGivenNoCollectionThatItCannotRead(t *testing.T) {
 	same(t, refuses(old), "[false false]")
 	c.served("HSET", "{a}h", "f", "v")
 	same(t, refuses(old), "[true true]")
+	eventually(t, "the node logs the cause", func() bool { return strings.Contains(textOf(t, node.Log), "upgrade the proxy") })
 	same(t, refuses(later), "[false false]")
 
 	for read, want := range map[string]value.Kind{"HGETALL": 0, "HKEYS": value.Array} {

@@ -196,7 +196,7 @@ func encodedRead(c *conn, args [][]byte) error {
 	}
 	c.judgeProxy(func(l cluster.Level) error { return syntax.CheckQuery(q, g, c.server.Groups, l) })
 	if q.IsPage() {
-		c.start(c.NewPageCall(g, q, min(q.Limit(), command.PageBytes), encodedKeysForm))
+		c.start(c.NewPageCall(g, q, min(q.Limit(), command.PageBytes), c.keysForm()))
 		return nil
 	}
 	if !q.HasKeys() {
@@ -258,7 +258,7 @@ func (c *conn) startEncodedSurvey(g cluster.GroupID, q command.Query) error {
 	if err := c.Claim(room, front.ForCommands); err != nil {
 		return err
 	}
-	k := c.NewCall(room, encodedKeysForm)
+	k := c.NewCall(room, c.keysForm())
 	k.Buf, k.Reserve = append(k.Buf, q...), room
 	r := k.Request()
 	r.Kind, r.Group, r.Query = request.Read, g, k.Buf

@@ -26,13 +26,22 @@ func (c *conn) judgeProxy(check func(cluster.Level) error) {
 
 const errOldProxy failure = "ERR this proxy's release may be too old to list collections, such as those of carts; upgrade the proxy"
 
-// encodedKeysForm is encodedItemsForm for a query that finds keys, whose types a proxy may name.
-func encodedKeysForm(dst []byte, k *front.Call) []byte {
-	if k.MayLackCollections {
-		for it := range k.Request().Items.All() {
-			if it.Type.IsCollection() {
-				return wording.AppendFailure(dst, errOldProxy)
-			}
+// keysForm returns the form for a query that finds keys, whose types a proxy may name.
+func (c *conn) keysForm() front.Form {
+	if c.MayLackCollections {
+		return c.server.formWithoutCollections
+	}
+	return encodedItemsForm
+}
+
+// formWithoutCollections logs its refusal, since an old proxy gives its client an error of its own instead.
+func (s *Server) formWithoutCollections(dst []byte, k *front.Call) []byte {
+	for it := range k.Request().Items.All() {
+		if it.Type.IsCollection() {
+			s.oldProxy.Do(func() {
+				s.cfg.Logger.Warn("a proxy may be too old to list collections, so its clients get REFUSED for such listings; upgrade the proxy")
+			})
+			return wording.AppendFailure(dst, errOldProxy)
 		}
 	}
 	return encodedItemsForm(dst, k)
