@@ -20,3 +20,16 @@ func TestTheAuthoritysKeyIsKeptApartFromTheNodes(t *testing.T) {
 	must(t, os.Rename(away, dir+"/ca.key")) // where earlier releases put it
 	mustRun(t, "certs", "--dir", dir, "n3=n3.example")
 }
+
+func TestCertsNamesAnAuthoritysKeyThatDoesNotFit(t *testing.T) {
+	t.Parallel()
+	dir, next := filepath.Join(t.TempDir(), "certs"), filepath.Join(t.TempDir(), "next")
+	mustRun(t, "certs", "--dir", dir, "n1=n1.example")
+	mustRun(t, "certs", "--dir", next, "n1=n1.example")
+	must(t, os.RemoveAll(dir))
+	exitsWith(t, "move the key away", "certs", "--dir", dir, "n2=n2.example")
+	must(t, os.RemoveAll(dir))
+	must(t, os.Rename(next, dir))
+	exitsWith(t, "--ca-key", "certs", "--dir", dir, "n2=n2.example")
+	mustRun(t, "certs", "--dir", dir, "--ca-key", next+"-ca.key", "n2=n2.example")
+}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"net"
+	"os"
 	"regexp"
 	"strings"
 
@@ -44,6 +45,8 @@ can add a node, so it is written beside the folder. Keep it off the cluster's ma
 				return err
 			}
 		}
+		ca, _ := certs.Paths(*dir, certs.Authority)
+		_, absent := os.Stat(ca)
 		for _, arg := range args {
 			name, hosts, _ := parseNodeHosts(arg)
 			if err := certs.IssueBy(*caKey, *dir, name, hosts, *life); err != nil {
@@ -52,7 +55,10 @@ can add a node, so it is written beside the folder. Keep it off the cluster's ma
 				}
 				return err
 			}
-			ca, _ := certs.Paths(*dir, certs.Authority)
+			if absent != nil {
+				fmt.Fprintf(cmd.ErrOrStderr(), "The new authority's key is %s. Keep it, but not on the cluster's machines.\n", *caKey)
+				absent = nil
+			}
 			cert, key := certs.Paths(*dir, name)
 			fmt.Fprintf(cmd.OutOrStdout(), "%s: --tls-ca %s --tls-cert %s --tls-key %s\n", name, ca, cert, key)
 		}

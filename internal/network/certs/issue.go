@@ -109,6 +109,9 @@ func sign(dir, name string, c *x509.Certificate, life time.Duration, ca *tls.Cer
 func authority(dir, key string) (tls.Certificate, error) {
 	cert, _ := Paths(dir, Authority)
 	if _, err := os.Stat(cert); errors.Is(err, fs.ErrNotExist) {
+		if _, err := os.Stat(key); err == nil {
+			return tls.Certificate{}, fmt.Errorf("%s is an authority's key, but %s is missing; put that back, or move the key away to make a new authority", key, cert)
+		}
 		err = signInto(cert, key, &x509.Certificate{
 			Subject:  pkix.Name{CommonName: "Verdict authority " + rand.Text()[:8]},
 			KeyUsage: x509.KeyUsageCertSign,
@@ -118,7 +121,11 @@ func authority(dir, key string) (tls.Certificate, error) {
 			return tls.Certificate{}, err
 		}
 	}
-	return loadPair(textfile.Read, cert, key)
+	pair, err := loadPair(textfile.Read, cert, key)
+	if _, unread := errors.AsType[*fs.PathError](err); err != nil && !unread {
+		err = fmt.Errorf("%s and %s: %w; if the folder was renamed, give its authority's key with --ca-key", cert, key, err)
+	}
+	return pair, err
 }
 
 // signInto makes a key and its certificate, which signs itself if ca is nil.
