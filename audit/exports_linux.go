@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"io"
 	"maps"
 	"os"
 	"os/exec"
@@ -67,7 +66,7 @@ func (c *cluster) startExport(name string) (kill func()) {
 	return beside(func(ctx context.Context) {
 		defer out.Close()
 		cmd := exec.CommandContext(ctx, c.binary, "changes", "--match", fmt.Sprintf("{%c*", record.SeatTag), "--cursor-file", path+".cursor", "--addr", strings.Join(*c.addrs.Load(), ","))
-		cmd.Stdout = struct{ io.Writer }{out} // a pipe, in which a kill leaves no part of a line
+		cmd.Stdout = out // a file, so that a restart goes on from a later cursor, with no new listing
 		cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 		err := cmd.Run()
 		c.observe("stays-up", ctx.Err() != nil, "verdict changes ended by itself: %v", err)

@@ -44,22 +44,17 @@ func (o operator) outlastElections(keys int, conns ...*conn) (terms []uint64) {
 }
 
 // rerunCancelled is for a script that an election has caught, and that was owed a verdict before it could run. A hand-over is an election.
-// The script is sent anew, and must then run. If it is caught again, it gets a last try after each further election.
+// The script is sent anew, and must then run, unless its group has had a further election since just before that.
 func (o operator) rerunCancelled(conn *conn, key int, term uint64) {
-	ran := func() bool {
-		reply := fmt.Sprint(conn.decided("REQ", newID(), "EVAL", runaway, 1, key))
-		if reply != cancelledReply && !strings.Contains(reply, "the script was stopped") {
-			o.t.Fatalf("a script for key %d got %s", key, reply)
-		}
-		return reply != cancelledReply
-	}
 	for o.termOf(key) != term {
-		if ran() {
+		term = o.termOf(key)
+		conn.served("EXISTS", key) // so its server knows the leader
+		time.Sleep(2 * o.status().Settings.ElectionTimeout)
+		reply := fmt.Sprint(conn.decided("REQ", newID(), "EVAL", runaway, 1, key))
+		if strings.Contains(reply, "the script was stopped") {
 			return
-		}
-		term = o.outlastElections(key+1, conn)[key]
-		if ran() {
-			return
+		} else if reply != cancelledReply {
+			o.t.Fatalf("a script for key %d got %s", key, reply)
 		}
 	}
 	o.t.Fatalf("a script for key %d was not run, though its group has had no new leader", key)

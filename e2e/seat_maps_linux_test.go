@@ -32,7 +32,9 @@ func TestALeaderIsNotDeposedForAnsweringSeatMaps(t *testing.T) {
 		}
 		time.Sleep(2 * time.Second)
 
-		expectNoLoss(t, c, depositionLine, nil, func() {
+		w := startWitnesses(t, firstCores(witnessedCores))
+		all := w.gather(t, func() round {
+			began := time.Now()
 			var readers sync.WaitGroup
 			for _, conn := range conns {
 				readers.Go(func() {
@@ -46,8 +48,11 @@ func TestALeaderIsNotDeposedForAnsweringSeatMaps(t *testing.T) {
 				})
 			}
 			readers.Wait()
+			burst := interval{began, time.Now()}
 			time.Sleep(time.Second)
+			return round{interval{began, time.Now()}, burst}
 		})
+		w.judge(t, lossesIn(t, c, depositionLine, all))
 	})
 
 	// Reads wait for a new leader's first entries, which slow disks make late.
@@ -55,40 +60,58 @@ func TestALeaderIsNotDeposedForAnsweringSeatMaps(t *testing.T) {
 		if !local.CanSlowDisks() {
 			t.Skip("disks cannot be slowed here")
 		}
-		c := startCluster(t, local.Config{Nodes: 9, Groups: 1, SlowDisks: true, PrepareThread: onWitnessedCores})
-		leader, others := roles(t, c, "{A}")
-		batch := strings.Repeat(strings.TrimSpace(fmt.Sprintln(fillSection(t, leader)...))+"\r\n", 5)
-		var senders sync.WaitGroup
-		stop := make(chan struct{})
-		defer senders.Wait()
-		defer close(stop)
-		for _, n := range others {
-			conn := dial(t, n.Addr)
-			conn.do("HELLO", 3)
-			conn.expect("OK", "CLIENT", "TAGGED")
-			go io.Copy(io.Discard, conn.in)
-			senders.Go(func() {
-				for tick := time.Tick(10 * time.Millisecond); ; {
-					select {
-					case <-stop:
-						return
-					case <-tick:
-						io.WriteString(conn, batch)
-					}
-				}
+		w := startWitnesses(t, firstCores(witnessedCores))
+		var losses []lossLine
+		w.gather(t, func() (r round) {
+			ran := t.Run("round", func(t *testing.T) { // which ends its cluster
+				c, whole := electUnderSeatMaps(t)
+				r = round{whole, interval{whole.from, whole.from.Add(time.Second)}}
+				losses = append(losses, lossesIn(t, c, depositionLine, whole)...)
 			})
-		}
-		time.Sleep(2 * time.Second)
-
-		for _, n := range others {
-			defer n.SlowDisk(200 * time.Millisecond)()
-		}
-		elect := sync.OnceFunc(func() {
-			leader.Kill()
-			roles(t, c, "{A}")
+			if !ran || r.whole.from.IsZero() {
+				t.FailNow()
+			}
+			return r
 		})
-		expectNoLoss(t, c, depositionLine, elect, func() { time.Sleep(5 * time.Second) })
+		w.judge(t, losses)
 	})
+}
+
+// electUnderSeatMaps kills the leader of a new cluster under load, and returns the five seconds of load after the election.
+func electUnderSeatMaps(t *testing.T) (*local.Cluster, interval) {
+	c := startCluster(t, local.Config{Nodes: 9, Groups: 1, SlowDisks: true, PrepareThread: onWitnessedCores})
+	leader, others := roles(t, c, "{A}")
+	batch := strings.Repeat(strings.TrimSpace(fmt.Sprintln(fillSection(t, leader)...))+"\r\n", 5)
+	var senders sync.WaitGroup
+	stop := make(chan struct{})
+	defer senders.Wait()
+	defer close(stop)
+	for _, n := range others {
+		conn := dial(t, n.Addr)
+		conn.do("HELLO", 3)
+		conn.expect("OK", "CLIENT", "TAGGED")
+		go io.Copy(io.Discard, conn.in)
+		senders.Go(func() {
+			for tick := time.Tick(10 * time.Millisecond); ; {
+				select {
+				case <-stop:
+					return
+				case <-tick:
+					io.WriteString(conn, batch)
+				}
+			}
+		})
+	}
+	time.Sleep(2 * time.Second)
+
+	for _, n := range others {
+		defer n.SlowDisk(200 * time.Millisecond)()
+	}
+	leader.Kill()
+	roles(t, c, "{A}")
+	elected := time.Now()
+	time.Sleep(5 * time.Second)
+	return c, interval{elected, time.Now()}
 }
 
 // fillSection fills a section, and returns the command that reads its map.

@@ -168,42 +168,80 @@ func (w *witnesses) undisturbed(rounds []interval) (sum time.Duration) {
 	return sum
 }
 
-// expectNoLoss runs a load, and fails the test for each line of c's logs that tells of a leader lost in undisturbed time.
-// The load is repeated until that time is as long as one round of it. Every round is judged, and no result decides whether another follows.
-// Before each, prepare runs, unless it is nil.
-func expectNoLoss(t *testing.T, c *local.Cluster, loss *regexp.Regexp, prepare, load func()) {
-	w := startWitnesses(t, firstCores(witnessedCores))
-	var rounds []interval
-	for shortest := longestGathering; w.undisturbed(rounds) < shortest; {
-		if len(rounds) > 0 && time.Since(rounds[0].from) > longestGathering {
-			t.Errorf("this machine is unfit for the test: stalls left %v of %d rounds, and one takes %v", w.undisturbed(rounds), len(rounds), shortest)
+// A round is one run of a load. Its peak is the part in which a leader is most at risk.
+type round struct{ whole, peak interval }
+
+// suffices reports whether the undisturbed time of the intervals is as long as the shortest of them.
+func (w *witnesses) suffices(intervals []interval) bool {
+	shortest := longestGathering
+	for _, in := range intervals {
+		shortest = min(shortest, in.to.Sub(in.from).Truncate(time.Millisecond))
+	}
+	return w.undisturbed(intervals) >= shortest
+}
+
+// gather repeats a round until the undisturbed time is as long as one of them, and likewise for their peaks.
+// No result decides whether another follows. It returns the time from the first round to the end of the last.
+func (w *witnesses) gather(t *testing.T, run func() round) interval {
+	var wholes, peaks []interval
+	for !w.suffices(wholes) || !w.suffices(peaks) {
+		if len(wholes) > 0 && time.Since(wholes[0].from) > longestGathering {
+			t.Errorf("this machine is unfit for the test: stalls left too little of its rounds")
 			break
 		}
-		if prepare != nil {
-			prepare()
-		}
-		began := time.Now()
-		load()
-		rounds, shortest = append(rounds, interval{began, time.Now()}), min(shortest, time.Since(began).Truncate(time.Millisecond))
+		r := run()
+		wholes, peaks = append(wholes, r.whole), append(peaks, r.peak)
 	}
-	ended := time.Now()
+	all := interval{wholes[0].from, time.Now()}
 	time.Sleep(witnessDelay)
-	excused := 0
+	t.Logf("%d rounds had %v without stalls, and their peaks %v", len(wholes), w.undisturbed(wholes), w.undisturbed(peaks))
+	return all
+}
+
+// A lossLine is a line of a node's log that tells of a lost leader.
+type lossLine struct {
+	at   time.Time
+	line string
+}
+
+func lossesIn(t *testing.T, c *local.Cluster, pattern *regexp.Regexp, in interval) (losses []lossLine) {
 	for _, n := range c.Nodes() {
 		for line := range strings.Lines(textOf(t, n.Log)) {
-			if !loss.MatchString(line) {
+			if !pattern.MatchString(line) {
 				continue
 			}
 			at, err := time.Parse(time.RFC3339, strings.TrimPrefix(strings.Fields(line)[0], "time="))
 			must(t, err)
-			switch {
-			case at.Before(rounds[0].from) || at.After(ended):
-			case w.isSpoiled(at):
-				excused++
-			default:
-				t.Errorf("a leader was lost though no core had stalled; %s: %s", n.Name, line)
+			if !at.Before(in.from) && !at.After(in.to) {
+				losses = append(losses, lossLine{at, n.Name + ": " + line})
 			}
 		}
 	}
-	t.Logf("%d rounds had %v without stalls; %d leaders were lost at stalls", len(rounds), w.undisturbed(rounds), excused)
+	return losses
+}
+
+// judge fails the test for each loss in undisturbed time.
+func (w *witnesses) judge(t *testing.T, losses []lossLine) {
+	excused := 0
+	for _, l := range losses {
+		if w.isSpoiled(l.at) {
+			excused++
+		} else {
+			t.Errorf("a leader was lost though no core had stalled; %s", l.line)
+		}
+	}
+	t.Logf("%d leaders were lost at stalls", excused)
+}
+
+// expectNoLoss gathers rounds of a load, all of which is its peak, and judges them all. Before each, prepare runs.
+func expectNoLoss(t *testing.T, c *local.Cluster, pattern *regexp.Regexp, prepare, load func()) {
+	w := startWitnesses(t, firstCores(witnessedCores))
+	all := w.gather(t, func() round {
+		prepare()
+		began := time.Now()
+		load()
+		whole := interval{began, time.Now()}
+		return round{whole, whole}
+	})
+	w.judge(t, lossesIn(t, c, pattern, all))
 }

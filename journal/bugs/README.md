@@ -666,6 +666,12 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [core9-1. Later changes applied to entries of level 11](core9-1-later-changes-applied-to-level-11.md)
 - [suspect-10. `verdict changes` lost the sales that its loader had not stored](suspect-10-a-loader-that-died-lost-sales.md)
 - [suspect-9. While its first node was down, a command acted on another cluster](suspect-9-a-command-acted-on-another-cluster.md)
+- [ops10-1. After a run into a pipe, `verdict changes` skipped changes](ops10-1-a-restarted-export-skipped-changes.md)
+- [ops10-2, ops10-3 and ops10-6. A command or proxy could still choose the wrong cluster](ops10-2-a-map-outvoted-the-addresses.md)
+- [ops10-4. `import --rdb` exited with 0 without a sale from the second of the save](ops10-4-an-import-lacked-the-second-of-its-save.md)
+- [ops10-5. Nothing said why an old proxy was refused a listing](ops10-5-an-old-proxy-hid-why-it-was-refused.md)
+- [ops10-certs. `verdict certs` did not explain the key beside its folder](ops10-certs-a-key-beside-the-folder-went-unnamed.md)
+- [ops10-tests. Four changed tests judged less than at aba25f05](ops10-tests-four-tests-had-become-weaker.md)
 - [suspect-11. `SCAN … TYPE` killed a proxy of 1b9dac7c](suspect-11-a-scan-killed-an-old-proxy.md) **open** in part
 - [suspect-18. An old `recover` left a cart half refunded](suspect-18-an-old-recover-left-a-cart-half-refunded.md)
 - [J230-a. `import` exited with 0 from a stale or renamed file](J230-a-an-import-took-a-stale-file.md)
