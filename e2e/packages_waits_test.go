@@ -30,7 +30,10 @@ func TestThePackagesAllowForTheTimeThatACommandBlocks(t *testing.T) {
 			expectStory(t, name, d, `
 				write - XREADGROUP GROUP block streams COUNT 1 BLOCK 0 STREAMS outbox > -> lost
 				write - blpop jobs 0                                                    -> lost
-				read XREAD BLOCK 60000 STREAMS outbox 0                                 -> 1`)
+				read XREAD BLOCK 60000 STREAMS outbox 0                                 -> 1
+				read CHANGES block 7 COUNT 1 BLOCK 60000                                -> 1
+				read changes seats 7 block 0                                            -> 1
+				read CART WAIT cart-1 60000                                             -> 1`)
 		})
 	}
 }

@@ -25,6 +25,8 @@ const MAY_BLOCK = new Set("CHANGES XREAD XREADGROUP BLPOP BRPOP BLMPOP BLMOVE BR
 /** @type {Record<string, number>} */
 const KEY_AT = { TXN: 2, MSETEX: 2, XGROUP: 2, BITOP: 2, LMPOP: 2, ZMPOP: 2, EVAL: 3, EVALSHA: 3, SCANV: 3, BLMPOP: 3, BZMPOP: 3 };
 const LONGEST_WAIT_MS = 5000; // for which the server lets a write with an ID block
+const LONGEST_POLL_MS = 60_000; // for which it lets CHANGES and CART WAIT block
+const OWN_POLL_MS = 1000; // for which the package's own calls do at most, within the timeout
 const FOREVER_MS = 2 ** 30;
 
 export class Connections {
@@ -105,7 +107,7 @@ export class Connections {
   /** @param {(string | number)[]} words */
   #placeFor(words) {
     const [name, verb, cart] = words;
-    if (MAY_BLOCK.has(String(name))) return this.#block();
+    if (MAY_BLOCK.has(String(name)) || waitOf(words)) return this.#block();
     // The waits of one connection run side by side, so a slow one delays only the replies of others.
     return name === "CART" && verb === "WAIT" ? RANGES + SLOTS + listOf(cart) : this.#placeOf(keyOf(words));
   }
@@ -177,12 +179,17 @@ function innerOf(words) {
 }
 
 /**
- * Returns for how long a command may block, on top of the timeout. CHANGES stays within that.
+ * Returns for how long a command may block, on top of the timeout.
  * @param {(string | number)[]} words
  */
 function waitOf(words) {
   const name = String(words[0]);
-  if (!MAY_BLOCK.has(name) || name === "CHANGES") return 0;
+  if (name === "CART" && /^wait$/i.test(String(words[1]))) return pollOf(Number(words[3]));
+  if (name === "CHANGES") {
+    const block = words.findIndex((word, at) => at > 2 && /^block$/i.test(String(word)));
+    return block < 0 ? 0 : pollOf(Number(words[block + 1]) || LONGEST_POLL_MS);
+  }
+  if (!MAY_BLOCK.has(name)) return 0;
   if (!name.startsWith("XREAD")) return LONGEST_WAIT_MS;
   for (let at = 1; at < words.length; at++) {
     const option = String(words[at]).toUpperCase();
@@ -191,6 +198,11 @@ function waitOf(words) {
     if (option === "BLOCK") return Math.min(Math.abs(Number(words[at + 1])) || FOREVER_MS, name === "XREAD" ? FOREVER_MS : LONGEST_WAIT_MS);
   }
   return 0;
+}
+
+/** @param {number} ms */
+function pollOf(ms) {
+  return ms > OWN_POLL_MS ? Math.min(ms, LONGEST_POLL_MS) : 0;
 }
 
 /**

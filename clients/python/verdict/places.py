@@ -9,9 +9,11 @@ from binascii import crc_hqx
 from .wire import Codec, Command, Word
 
 _SLOTS = 16384
-_MAY_BLOCK = {"CHANGES", "XREAD", "XREADGROUP", "BLPOP", "BRPOP", "BLMPOP", "BLMOVE", "BRPOPLPUSH", "BZPOPMIN", "BZPOPMAX", "BZMPOP"}
+MAY_BLOCK = {"CHANGES", "XREAD", "XREADGROUP", "BLPOP", "BRPOP", "BLMPOP", "BLMOVE", "BRPOPLPUSH", "BZPOPMIN", "BZPOPMAX", "BZMPOP"}
 _KEY_AT = dict.fromkeys("TXN MSETEX XGROUP BITOP LMPOP ZMPOP".split(), 2) | dict.fromkeys("EVAL EVALSHA SCANV BLMPOP BZMPOP".split(), 3)
 _LONGEST_WAIT = 5  # seconds for which the server lets a write with an ID block
+_LONGEST_POLL = 60  # seconds for which it lets CHANGES and CART WAIT block
+_OWN_POLL = 1  # seconds at most for which the package's own calls do, within the timeout
 _FOREVER = 1 << 21  # seconds
 _CART_LISTS = 16  # the tags of the carts' records
 
@@ -25,9 +27,11 @@ def count_groups(topology: str) -> int:
 def place_of(command: Command, groups: int, codec: Codec) -> int | None:
     """Returns the number of the connection that a command shares, or None if it may block, and so needs one to itself."""
     at, name = _inner(command)
-    if name in _MAY_BLOCK:
+    if name in MAY_BLOCK:
         return None
     if name == "CART" and _name(command, at + 1) == "WAIT":  # the waits of one connection run side by side
+        if wait_of(command):  # but it would hold up their replies
+            return None
         return groups + sum(_word(command, at + 2, codec)) % _CART_LISTS
     return slot_of(key_of(command, codec)) * groups // _SLOTS
 
@@ -50,9 +54,13 @@ def slot_of(key: bytes) -> int:
 
 
 def wait_of(command: Command) -> float:
-    """Returns the seconds for which a command may block, on top of the timeout. CHANGES stays within that."""
+    """Returns the seconds for which a command may block, on top of the timeout."""
     at, name = _inner(command)
-    if name not in _MAY_BLOCK or name == "CHANGES":
+    if name == "CART" and _name(command, at + 1) == "WAIT":
+        return _poll(_name(command, at + 3), 0)
+    if name == "CHANGES":
+        return max((_poll(_name(command, i + 1), _LONGEST_POLL) for i in range(at + 3, len(command)) if _name(command, i) == "BLOCK"), default=0)
+    if name not in MAY_BLOCK:
         return 0
     if not name.startswith("XREAD"):
         return _LONGEST_WAIT
@@ -61,6 +69,11 @@ def wait_of(command: Command) -> float:
     if option != "BLOCK" or not (ms := _name(command, at + 2)).isdecimal():
         return 0
     return min(int(ms) / 1000 or _FOREVER, _FOREVER if name == "XREAD" else _LONGEST_WAIT)
+
+
+def _poll(ms: str, for_zero: float) -> float:
+    seconds = (min(int(ms), _LONGEST_POLL * 1000) / 1000 or for_zero) if ms.isdecimal() else 0
+    return seconds if seconds > _OWN_POLL else 0
 
 
 def _inner(command: Command) -> tuple[int, str]:
