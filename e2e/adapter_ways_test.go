@@ -18,13 +18,46 @@ func TestIoredisSendsNothingLateOrOutsideItsTransaction(t *testing.T) {
 	t.Parallel()
 	untimed(t)
 	argv := inNode(t, "testdata/adapters/ways.mjs")
-	_, port, _ := net.SplitHostPort(startSidecar(t, startCluster(t, withoutElections)).addr)
+	c := startCluster(t, withoutElections)
+	_, port, _ := net.SplitHostPort(startSidecar(t, c).addr)
 	for way := range strings.FieldsSeq(`offline offline-pipeline offline-transaction offline-script behind-a-block blocking-timeout
-		forgotten-script unpipelined-cut unpipelined-dropped-exec unpipelined-resent unpipelined-resent-without-multi
-		reconnect-on-error overtaken-read overtaken-transaction autopipelining no-resending no-offline-queue resp2`) {
+		forgotten-script unpipelined-multi unpipelined-cut unpipelined-dropped-exec unpipelined-resent unpipelined-resent-without-multi
+		lost-watched-exec no-ready-check reconnect-on-error overtaken-read overtaken-transaction autopipelining no-resending no-offline-queue resp2`) {
 		t.Run(way, func(t *testing.T) {
-			same(t, strings.TrimSpace(output(t, "", argv[0], append(argv[1:], port, way)...)), "ok")
+			same(t, strings.TrimSpace(output(t, "", argv[0], append(argv[1:], port, way, c.Addrs()[0])...)), "ok")
 		})
+	}
+}
+
+// The reply to an EXEC is lost. The adapter's word for it must lead CANCEL to the tag's group, and not to that of the bare key.
+func TestAnAdaptersWordForAWriteInDoubtNamesTheProxysTag(t *testing.T) {
+	t.Parallel()
+	untimed(t)
+	c := startCluster(t, withoutElections)
+	node, tag := dial(t, c.Addrs()[0]), "shop"
+	groupOf := func(key string) any { return node.do("LOCATE", key).([]any)[0] }
+	const way = "lost-watched-exec"
+	for groupOf(tag) == groupOf(way) || groupOf(tag) == groupOf("no-ready-check") {
+		tag += "s"
+	}
+	_, port, _ := net.SplitHostPort(startSidecar(t, c, "--tag", tag).addr)
+	for _, way := range []string{way, "no-ready-check"} {
+		t.Run("ioredis "+way, func(t *testing.T) {
+			argv := append(inNode(t, "testdata/adapters/ways.mjs"), port, way, c.Addrs()[0])
+			same(t, output(t, "", argv[0], argv[1:]...), "ok\n")
+		})
+	}
+	textOf(t, "../clients/python/verdict/adapter.py") // for the test cache
+	for name, find := range map[string]func(*testing.T) string{"oldest": needRedisPy, "newest": needNewestRedisPy} {
+		for _, library := range []string{"redis", "redis.asyncio"} {
+			t.Run(name+" "+library, func(t *testing.T) {
+				key := "{" + way + "}" + name + library
+				program := tempFile(t, "lost_exec.py", textOf(t, "testdata/adapters/lost_exec.py"))
+				said := strings.Fields(output(t, "", "env", "PYTHONPATH=../clients/python", find(t), "-B", program, port, library, key))
+				same(t, said[0], "UNKNOWN")
+				same(t, node.do("CANCEL", key, said[1]).([]any)[0], "committed")
+			})
+		}
 	}
 }
 
@@ -99,6 +132,24 @@ for before, *rest in calls(redis, "lose:sync").execute(raise_on_error=False), as
     print(str(before).split()[0], *rest)
 `)
 	same(t, output(t, "", "env", "PYTHONPATH=../clients/python", needNewestRedisPy(t), "-B", program, port), "REFUSED 1 b'1'\nREFUSED 1 b'1'\nNone 1 b'1'\n")
+}
+
+func TestRedisPyRefusesAResentReadOnlyIfAWriteHadToWaitForIt(t *testing.T) {
+	t.Parallel()
+	untimed(t)
+	textOf(t, "../clients/python/verdict/adapter.py") // for the test cache
+	c := startCluster(t, withoutElections)
+	program := tempFile(t, "resent_reads.py", textOf(t, "testdata/adapters/resent_reads.py"))
+	for _, each := range []struct {
+		flags []string
+		want  string
+	}{
+		{nil, "None REFUSED REFUSED REFUSED REFUSED REFUSED\n"},
+		{[]string{"--tag", "shop"}, "REFUSED REFUSED REFUSED REFUSED REFUSED REFUSED\n"},
+	} {
+		_, port, _ := net.SplitHostPort(startSidecar(t, c, each.flags...).addr)
+		same(t, output(t, "", "env", "PYTHONPATH=../clients/python", needNewestRedisPy(t), "-B", program, port), each.want+each.want)
+	}
 }
 
 func TestTheAdaptersKnowEveryRead(t *testing.T) {

@@ -15,12 +15,14 @@ import { newId } from "./id.mjs";
 
 /** @typedef {import("node:net").Socket} Socket */
 /** @typedef {{socket?: Socket}} Watch the connection on which a WATCH was first sent */
-/** @typedef {{commands: Command[], written: number, writes: boolean, end?: Command}} Transaction from MULTI on; `written` counts its latest copy */
+/** @typedef {{commands: Command[], written: number, writes: boolean, end?: Command, id?: string}} Transaction from MULTI on; `written` counts its latest copy, and `id` is its EXEC's once that is written */
 
 const ADAPTED = Symbol("once");
 const DISCARD = "*1\r\n$7\r\nDISCARD\r\n", PING = "*1\r\n$4\r\nPING\r\n";
 const OVERTAKEN = "REFUSED this read was to be sent again after a later write, and might have seen that";
 const ABORTED = "EXECABORT Transaction discarded because a part of it was lost or timed out";
+const UNNAMED = "COPYREFUSED the connection was lost, and an earlier copy may have taken effect";
+const UNPIPELINED = "MULTI needs a pipeline, as in multi().set(…).exec(): after a failure, nothing would tell which commands are the transaction's";
 const READS = new Set(`
   get getv mget exists strlen ttl pttl touch type getrange substr expiretime pexpiretime pool hget hmget hexists hstrlen hlen
   hgetall hkeys hvals hscan hrandfield zcard zscore zmscore zrank zrevrank zscan zrandmember zcount zlexcount zrange zrevrange
@@ -42,7 +44,7 @@ export function once(client) {
   if (!adopt(client)) return client;
   const { sendCommand, duplicate } = client, guard = new Guard(client);
   client.sendCommand = (command, stream) => {
-    if (adopt(command)) guard.take(command); // or it is being sent again
+    if (adopt(command)) guard.take(command, Boolean(stream && "isPipeline" in stream)); // or it is being sent again
     return sendCommand.call(client, command, stream);
   };
   client.duplicate = /** @type {any} */ ((/** @type {any} */ options) => once(duplicate.call(client, options)));
@@ -63,6 +65,8 @@ class Guard {
   #open = new WeakMap();
   #taken = 0;
   #lastWrite = 0; // the latest in the caller's order that has been written
+  /** @type {string | undefined} what `proxy --tag` puts before the keys. It leads CANCEL to a write's group at any server */
+  #prefix;
   #client;
 
   /** @param {import("ioredis").Redis} client */
@@ -70,9 +74,11 @@ class Guard {
     this.#client = client;
   }
 
-  /** Is given each command once, in the caller's order. @param {Command} command */
-  take(command) {
+  /** Is given each command once, in the caller's order. @param {Command} command @param {boolean} pipelined */
+  take(command, pipelined) {
     const name = this.#nameOf(command);
+    if (name === "multi" && !pipelined) throw new TypeError(UNPIPELINED);
+    if (name === "info") command.promise.then((text) => this.#notePrefix(text), () => {}); // as in ioredis's ready check
     // These change no key, and ioredis sends them itself when it reconnects.
     if (Command.checkFlag("HANDSHAKE_COMMANDS", name) || name.endsWith("subscribe") || name === "quit") return;
     if (name === "multi") this.#begun ??= { commands: [], written: 0, writes: false };
@@ -102,19 +108,34 @@ class Guard {
       const overtaken = reads && turn < this.#lastWrite;
       if (command.isSettled || !watched || !inTurn || overtaken) {
         const { resolve } = command;
-        const error = overtaken ? OVERTAKEN : id ? `UNKNOWN ${hasId ? command.args[0] : id}` : ABORTED;
-        command.resolve = id || watched ? () => command.reject(new ReplyError(error)) : () => resolve(null);
+        const inDoubt = id && transaction ? transaction.id : id; // a queued command has no outcome but its EXEC's
+        const refuse = () => inDoubt && !overtaken ? this.#leaveInDoubt(command, inDoubt) : command.reject(new ReplyError(overtaken ? OVERTAKEN : ABORTED));
+        command.resolve = id || watched ? refuse : () => resolve(null);
         return closes ? DISCARD : PING;
       }
       if (transaction && transaction.written++ === 0) this.#open.set(socket, transaction);
       if (writes) this.#lastWrite = Math.max(this.#lastWrite, turn);
       watch.socket ??= socket;
       sentOn = socket;
-      id ||= newId(); // reads get one too: the server ignores it, and so no list of writes can be out of date
+      // Reads get one too: the server ignores it, and so no list of writes can be out of date.
+      id ||= hasId ? String(command.args[0]) : newId();
+      if (transaction && name === "exec") transaction.id = /^req$/i.test(command.name) ? String(command.args[0]) : id;
       // After NOSCRIPT, ioredis would run a transaction's script by itself. To a socket that it does not know, it sends the source.
       const encoded = toWritable.call(command, transaction ? {} : socket);
       return hasId ? encoded : prefix(encoded, id);
     };
+  }
+
+  /** @param {string} info */
+  #notePrefix(info) {
+    this.#prefix = /^verdict_key_prefix:(.+)/m.exec(info)?.[1] ?? this.#prefix ?? "";
+  }
+
+  /** Fails a command with UNKNOWN, and names its ID only with the prefix. @param {Command} command @param {string} id */
+  async #leaveInDoubt(command, id) {
+    // There was no ready check, or it came before the adapter. An open transaction would queue the question.
+    if (this.#prefix === undefined && !this.#begun && !command.isSettled) await this.#client.info("server").then((text) => this.#notePrefix(text), () => {});
+    command.reject(new ReplyError(this.#prefix === undefined ? UNNAMED : `UNKNOWN ${id}${this.#prefix}`));
   }
 
   /** @param {Command} command */

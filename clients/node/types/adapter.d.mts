@@ -13,12 +13,13 @@ export type Watch = {
     socket?: Socket;
 };
 /**
- * from MULTI on; `written` counts its latest copy
+ * from MULTI on; `written` counts its latest copy, and `id` is its EXEC's once that is written
  */
 export type Transaction = {
     commands: Command[];
     written: number;
     writes: boolean;
     end?: Command;
+    id?: string;
 };
 import { Command } from "ioredis";

@@ -1,8 +1,9 @@
 """Makes it safe for redis-py to resend writes: r = once(redis.Redis(port=6400)). See docs/gateways.md for the errors."""
 
 import math
+import re
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from functools import cache
 from typing import Any, TypeVar
 
@@ -10,11 +11,15 @@ import redis
 import redis.asyncio
 
 from .model import new_id
+from .places import MAY_BLOCK, slot_of
 
 Client = TypeVar("Client", bound="redis.Redis | redis.asyncio.Redis")
 
 _LOST_WATCH = "The connection was lost while watching one or more keys"
-_OVERTAKEN = "REFUSED this read was to be sent again after a later write, and might have seen that"
+_OVERTAKEN = "REFUSED this read was to be sent again after a later write, and might have seen that; repeat only the read, and not the writes"
+_INFO = "INFO server"  # as one word, for which redis-py has no parser
+# These keep their order with commands of every slot, or reach keys that they do not name.
+_OF_ALL_SLOTS = frozenset(name.encode() for name in [*MAY_BLOCK, *"SCAN SCANV KEYS DBSIZE FLUSHDB FLUSHALL CART VERDICT".split()])
 _READS = frozenset("""
     get getv mget exists strlen ttl pttl touch type getrange substr expiretime pexpiretime pool hget hmget hexists hstrlen hlen
     hgetall hkeys hvals hscan hrandfield zcard zscore zmscore zrank zrevrank zscan zrandmember zcount zlexcount zrange zrevrange
@@ -52,6 +57,7 @@ class _Watching:
     """Keeps a pipeline's watches from dying unnoticed. redis-py opens a closed connection again without a word."""
 
     connection: Any
+    connection_pool: Any
     watching: bool
     _watched: Any = None  # the socket that has the watches
 
@@ -62,6 +68,10 @@ class _Watching:
 
     def _has_lost_watch(self) -> bool:
         return self.watching and self._socket() is not self._watched
+
+    def _needs_prefix(self, name: str) -> bool:
+        """The prefix leads CANCEL to an EXEC's group at any server. Once that is in doubt, it is too late to ask."""
+        return name == "WATCH" and not self.watching and not hasattr(self.connection_pool, "_verdict_prefix")
 
     def parse_response(self, connection: Any, name: str, **options: Any) -> Any:
         if name == "WATCH" and not self.watching:
@@ -93,14 +103,21 @@ def _adapted(base: Any) -> Any:
             if self._has_lost_watch():
                 self.reset()
                 raise redis.WatchError(_LOST_WATCH)
+            if self._needs_prefix(args[0]):
+                self.connection_pool._verdict_prefix = _prefix_in(super().immediate_execute_command(_INFO))
             return super().immediate_execute_command(*args, **options)
 
         def _execute_pipeline(self, connection: Any, commands: list[Any], raise_on_error: bool) -> Any:
             overtaken = _overtaken_reads(commands)
+            if apart := _of_other_slots(overtaken, commands, connection.encoder):
+                with suppress(redis.ResponseError):
+                    connection.send_command(_INFO)
+                    if not _prefix_in(connection.read_response()):
+                        overtaken -= apart
             return _refuse(self, overtaken, commands, super()._execute_pipeline(connection, commands, False), raise_on_error)
 
         def execute(self, *args: Any, **options: Any) -> Any:
-            with _true_errors(self.command_stack):
+            with _true_errors(self.command_stack, self.connection_pool):
                 return super().execute(*args, **options)
 
     class AsyncPipeline(_Watching, Once):
@@ -108,14 +125,21 @@ def _adapted(base: Any) -> Any:
             if self._has_lost_watch():
                 await self.reset()
                 raise redis.WatchError(_LOST_WATCH)
+            if self._needs_prefix(args[0]):
+                self.connection_pool._verdict_prefix = _prefix_in(await super().immediate_execute_command(_INFO))
             return await super().immediate_execute_command(*args, **options)
 
         async def _execute_pipeline(self, connection: Any, commands: list[Any], raise_on_error: bool) -> Any:
             overtaken = _overtaken_reads(commands)
+            if apart := _of_other_slots(overtaken, commands, connection.encoder):
+                with suppress(redis.ResponseError):
+                    await connection.send_command(_INFO)
+                    if not _prefix_in(await connection.read_response()):
+                        overtaken -= apart
             return _refuse(self, overtaken, commands, await super()._execute_pipeline(connection, commands, False), raise_on_error)
 
         async def execute(self, *args: Any, **options: Any) -> Any:
-            with _true_errors(self.command_stack):
+            with _true_errors(self.command_stack, self.connection_pool):
                 return await super().execute(*args, **options)
 
     if issubclass(base, redis.client.Pipeline):
@@ -123,16 +147,42 @@ def _adapted(base: Any) -> Any:
     return AsyncPipeline if issubclass(base, redis.asyncio.client.Pipeline) else Once
 
 
-def _overtaken_reads(commands: list[Any]) -> list[int]:
+def _prefix_in(info: str | bytes) -> str:
+    """Returns what `proxy --tag` puts before the keys, which then all have one slot."""
+    found = re.search(r"^verdict_key_prefix:([^\r\n]+)", info.decode() if isinstance(info, bytes) else info, re.MULTILINE)
+    return found[1] if found else ""
+
+
+def _overtaken_reads(commands: list[Any]) -> set[int]:
     """Returns the places of the reads that come before a write, if a pipeline has been sent before. A read is made anew each time."""
     if not any(getattr(args[0], "id", "") for args, _ in commands):
-        return []
+        return set()
     reads = [str(args[0]).split()[0].lower() in _READS for args, _ in commands]
     last_write = max((i for i, read in enumerate(reads) if not read), default=0)
-    return [i for i in range(last_write) if reads[i]]
+    return {i for i in range(last_write) if reads[i]}
 
 
-def _refuse(pipeline: Any, places: list[int], commands: list[Any], replies: list[Any], raise_on_error: bool) -> list[Any]:
+def _of_other_slots(overtaken: set[int], commands: list[Any], encoder: Any) -> set[int]:
+    """Returns those reads that share no slot with what follows, and so were promised no order. Any argument is taken for a key."""
+    apart, later = set(), set[int]()
+    for i in reversed(range(min(overtaken, default=len(commands)), len(commands))):
+        name, *args = commands[i][0]
+        words = str(name).encode().split() + [bytes(encoder.encode(arg)) for arg in args]
+        slots = {slot_of(word) for word in words[1:]}
+        upper = [word.upper() for word in words]
+        is_keyless_script = any(word.startswith(b"EVAL") and count == b"0" for word, count in zip(upper, upper[2:]))
+        of_all_slots = is_keyless_script or not _OF_ALL_SLOTS.isdisjoint(upper)
+        if i in overtaken:
+            if not of_all_slots and later.isdisjoint(slots):
+                apart.add(i)
+        elif of_all_slots:
+            break
+        else:
+            later |= slots
+    return apart
+
+
+def _refuse(pipeline: Any, places: set[int], commands: list[Any], replies: list[Any], raise_on_error: bool) -> list[Any]:
     for i in places:
         replies[i] = redis.ResponseError(_OVERTAKEN)
     if raise_on_error:
@@ -141,14 +191,14 @@ def _refuse(pipeline: Any, places: list[int], commands: list[Any], replies: list
 
 
 @contextmanager
-def _true_errors(queued: list[Any]) -> Iterator[None]:
+def _true_errors(queued: list[Any], pool: Any) -> Iterator[None]:
     """Replaces the errors by which redis-py would hide that a transaction has run."""
     try:
         yield
     except redis.WatchError as e:  # also if the reply to EXEC is lost, and callers would then run the transaction again
         ids = [args[0].id for args, _ in queued if getattr(args[0], "id", "")]
         if ids and not str(e).startswith("Watched variable changed"):
-            raise redis.ResponseError(f"UNKNOWN {ids[-1]}") from e  # an EXEC has the last ID of its transaction
+            raise redis.ResponseError(f"UNKNOWN {ids[-1]}{getattr(pool, '_verdict_prefix', '')}") from e  # an EXEC has the last ID of its transaction
         raise
     except redis.ResponseError as e:
         if str(e).startswith("Wrong number of response items"):  # a copy's command was not queued, and EXEC gave an earlier copy's result

@@ -1,4 +1,4 @@
-// Loses a reply, a connection or a script in each way in which ioredis queues or resends. Arguments: the port, and the way.
+// Loses a reply, a connection or a script in each way in which ioredis queues or resends. Arguments: the proxy's port, the way, and a node.
 import assert from "node:assert/strict";
 import { once as event } from "node:events";
 import { connect, createServer } from "node:net";
@@ -26,6 +26,7 @@ async function open(options) {
   await ready(r);
   return r;
 }
+const begin = (r) => r.pipeline().call("MULTI").exec();
 const next = (r, name) => new Promise((resolve) => r.once(name, resolve));
 const ready = (r) => r.status === "ready" || next(r, "ready");
 async function cut(r) {
@@ -69,6 +70,16 @@ async function losesReply(options, call) {
   assert.equal(await other.getdel(count), "1");
   return told;
 }
+async function settlesAsCommitted(error) {
+  assert.match(error, /^UNKNOWN /);
+  assert.equal((await new Redis(process.argv[4]).call("CANCEL", count, error.split(" ")[1]))[0], "committed");
+}
+async function losesWatchedExec(options) {
+  await settlesAsCommitted(await losesReply(options, (r) => {
+    r.watch(seat).catch(() => {});
+    return r.multi().incr(count).exec();
+  }));
+}
 
 await {
   offline: () => timesOutOffline((r) => r.del(seat)),
@@ -106,11 +117,19 @@ await {
     await resume(r);
   },
 
-  // With pipeline: false, each command of a transaction goes by itself.
+  async "unpipelined-multi"() {
+    const r = await open();
+    await other.set(seat, "sold:bob");
+    assert.throws(() => r.multi({ pipeline: false }), /needs a pipeline/);
+    assert.throws(() => r.call("MULTI"), /needs a pipeline/);
+    await resume(r);
+  },
+
+  // A pipeline leaves its transaction open, and each further command goes by itself.
   async "unpipelined-cut"() {
     const r = await open();
     await other.set(seat, "sold:bob");
-    await r.multi({ pipeline: false });
+    await begin(r);
     assert.equal(await r.incr(count), "QUEUED");
     await cut(r);
     await assert.rejects(r.del(seat), /EXECABORT/);
@@ -121,7 +140,7 @@ await {
     const r = await open();
     await other.set(seat, "sold:bob");
     muted = down = true;
-    const calls = [r.multi({ pipeline: false }), r.del(seat)];
+    const calls = [begin(r), r.del(seat)];
     await cut(r);
     calls.push(r.exec()); // which ioredis drops when the next connection fails
     const results = Promise.allSettled(calls);
@@ -130,21 +149,24 @@ await {
     await results;
   },
   async "unpipelined-resent"() {
-    const told = await losesReply({}, (r) => Promise.all([r.multi({ pipeline: false }), r.incr(count), r.exec()]));
+    const told = await losesReply({}, (r) => Promise.all([begin(r), r.incr(count), r.exec()]));
     assert.deepEqual(told[2], [[null, 1]]);
   },
   async "unpipelined-resent-without-multi"() {
     const r = await open();
     await other.set(seat, "sold:bob");
-    await r.multi({ pipeline: false });
+    await begin(r);
     muted = true;
     const results = Promise.allSettled([r.incr(count), r.exec()]);
     await until(count, "1");
     await cut(r);
-    assert.match((await results)[1].reason.message, /^UNKNOWN /);
+    for (const { reason } of await results) await settlesAsCommitted(reason.message);
     assert.equal(await other.getdel(count), "1");
     await resume(r);
   },
+
+  "lost-watched-exec": () => losesWatchedExec({}),
+  "no-ready-check": () => losesWatchedExec({ enableReadyCheck: false }),
 
   // This option resends a command that has got an error, by itself.
   async "reconnect-on-error"() {
