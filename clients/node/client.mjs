@@ -43,7 +43,7 @@ export class Verdict {
   constructor(url = "redis://127.0.0.1:6379", { timeoutMs = 5000, redis = {} } = {}) {
     this.#proxy = new Connections(url, timeoutMs, redis);
     this.#terms = new Terms(this.#proxy);
-    this.#blockMs = Math.min(1000, Math.ceil(timeoutMs / 2));
+    this.#blockMs = this.#proxy.ownPollMs;
   }
 
   close() {

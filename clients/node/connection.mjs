@@ -26,7 +26,6 @@ const MAY_BLOCK = new Set("CHANGES XREAD XREADGROUP BLPOP BRPOP BLMPOP BLMOVE BR
 const KEY_AT = { TXN: 2, MSETEX: 2, XGROUP: 2, BITOP: 2, LMPOP: 2, ZMPOP: 2, EVAL: 3, EVALSHA: 3, SCANV: 3, BLMPOP: 3, BZMPOP: 3 };
 const LONGEST_WAIT_MS = 5000; // for which the server lets a write with an ID block
 const LONGEST_POLL_MS = 60_000; // for which it lets CHANGES and CART WAIT block
-const OWN_POLL_MS = 1000; // for which the package's own calls do at most, within the timeout
 const FOREVER_MS = 2 ** 30;
 
 export class Connections {
@@ -62,6 +61,11 @@ export class Connections {
     return this.#closed;
   }
 
+  /** For how long the package's own CHANGES and CART WAIT block. That fits within the timeout. */
+  get ownPollMs() {
+    return Math.min(1000, Math.ceil(this.#timeoutMs / 2));
+  }
+
   /** Returns until when a call that begins now is tried. */
   deadline() {
     return performance.now() + this.#timeoutMs;
@@ -78,13 +82,13 @@ export class Connections {
    */
   async askUntil(deadline, name, args, resend = args) {
     const writes = name === "REQ" || name === "CANCEL", passing = writes ? /^(NOTREADY|REFUSED)/ : /^(NOTREADY|REFUSED|OOM|COPYREFUSED|UNKNOWN)/;
-    const command = innerOf([name, ...args]), waitMs = waitOf(command);
+    const command = innerOf([name, ...args]), waitMs = waitOf(command, this.ownPollMs);
     for (let first = true, unexecuted = writes; ; first = false) {
       if (this.#closed) throw new (first ? Refused : Unavailable)("the client is closed");
       const words = encodeAll(first ? args : resend);
       let problem;
       try {
-        const place = await this.#placeFor(command);
+        const place = await this.#placeFor(command, waitMs);
         const reply = await this.#send(place, name, words, waitMs);
         if (!writes || settles(reply)) return reply;
         problem = String(reply[5] ?? reply[1]);
@@ -104,10 +108,10 @@ export class Connections {
     }
   }
 
-  /** @param {(string | number)[]} words */
-  #placeFor(words) {
+  /** @param {(string | number)[]} words @param {number} waitMs */
+  #placeFor(words, waitMs) {
     const [name, verb, cart] = words;
-    if (MAY_BLOCK.has(String(name)) || waitOf(words)) return this.#block();
+    if (MAY_BLOCK.has(String(name)) || waitMs) return this.#block();
     // The waits of one connection run side by side, so a slow one delays only the replies of others.
     return name === "CART" && verb === "WAIT" ? RANGES + SLOTS + listOf(cart) : this.#placeOf(keyOf(words));
   }
@@ -180,10 +184,11 @@ function innerOf(words) {
 
 /**
  * Returns for how long a command may block, on top of the timeout.
- * @param {(string | number)[]} words
+ * @param {(string | number)[]} words @param {number} ownPollMs
  */
-function waitOf(words) {
+function waitOf(words, ownPollMs) {
   const name = String(words[0]);
+  const pollOf = (/** @type {number} */ ms) => ms > ownPollMs ? Math.min(ms, LONGEST_POLL_MS) : 0;
   if (name === "CART" && /^wait$/i.test(String(words[1]))) return pollOf(Number(words[3]));
   if (name === "CHANGES") {
     const block = words.findIndex((word, at) => at > 2 && /^block$/i.test(String(word)));
@@ -198,11 +203,6 @@ function waitOf(words) {
     if (option === "BLOCK") return Math.min(Math.abs(Number(words[at + 1])) || FOREVER_MS, name === "XREAD" ? FOREVER_MS : LONGEST_WAIT_MS);
   }
   return 0;
-}
-
-/** @param {number} ms */
-function pollOf(ms) {
-  return ms > OWN_POLL_MS ? Math.min(ms, LONGEST_POLL_MS) : 0;
 }
 
 /**

@@ -22,6 +22,8 @@ export class Connections {
     constructor(url: string, timeoutMs: number, options: object);
     close(): void;
     get closed(): boolean;
+    /** For how long the package's own CHANGES and CART WAIT block. That fits within the timeout. */
+    get ownPollMs(): number;
     /** Returns until when a call that begins now is tried. */
     deadline(): number;
     /** @param {string} name @param {(string | number)[]} args @returns {Promise<any>} */

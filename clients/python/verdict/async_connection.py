@@ -125,7 +125,7 @@ class AsyncConnections:
             if isinstance(reply, Exception):
                 return reply
             self._groups = self._groups or count_groups(reply)
-        place = place_of(request[0], self._groups, self.codec)
+        place = place_of(request[0], request[2], self._groups, self.codec)
         if place is None:
             place = -1
             while place in self._places and not self._places[place].is_idle():

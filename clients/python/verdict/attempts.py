@@ -38,7 +38,7 @@ class Attempts:
 
     def ask(self, command: Command, deadline: float | None = None, resend: Command | None = None) -> Steps[Any]:
         """Sends a command that is safe to repeat, until it is answered or the time is up."""
-        wait = wait_of(command)
+        wait = wait_of(command, self._timeout)
         deadline, first, request = (deadline or self.deadline()) + wait, True, (command, self._pack(command), wait)
         writes = unexecuted = command[0] in ("REQ", "CANCEL")
         while True:

@@ -11,6 +11,7 @@ from typing import TYPE_CHECKING, Any, Concatenate, Generic, ParamSpec, TypeVar,
 
 from .attempts import Attempts, Steps
 from .model import ID, CartState, Change, Committed, NotApplied, Outcome, Page, Pool, Refused, Trimmed, Unavailable, Unknown, new_id
+from .places import own_poll_ms
 from .wire import Codec, Command, Word
 
 if TYPE_CHECKING:
@@ -72,7 +73,7 @@ class Calls:
     def __init__(self, codec: Codec, timeout: float) -> None:
         self._codec, self._timeout = codec, timeout
         self._proxy = Attempts(codec, timeout)
-        self._block_ms = max(1, min(1000, int(timeout * 500)))
+        self._block_ms = own_poll_ms(timeout)
 
     def _run(self, steps: Steps[Any]) -> Any:
         raise NotImplementedError

@@ -66,8 +66,8 @@ class Verdict(Calls):
                 return
             self._groups = count_groups(topology)
         places = defaultdict(list)
-        for i, (command, _, _) in requests.items():
-            place = place_of(command, self._groups, self._codec)
+        for i, (command, _, wait) in requests.items():
+            place = place_of(command, wait, self._groups, self._codec)
             places[-1 - i if place is None else place].append(i)
         frames = ([requests[i][1] for i in numbers] for numbers in places.values())
         wait = max((request[2] for request in requests.values()), default=0)

@@ -12,8 +12,7 @@ _SLOTS = 16384
 MAY_BLOCK = {"CHANGES", "XREAD", "XREADGROUP", "BLPOP", "BRPOP", "BLMPOP", "BLMOVE", "BRPOPLPUSH", "BZPOPMIN", "BZPOPMAX", "BZMPOP"}
 _KEY_AT = dict.fromkeys("TXN MSETEX XGROUP BITOP LMPOP ZMPOP".split(), 2) | dict.fromkeys("EVAL EVALSHA SCANV BLMPOP BZMPOP".split(), 3)
 _LONGEST_WAIT = 5  # seconds for which the server lets a write with an ID block
-_LONGEST_POLL = 60  # seconds for which it lets CHANGES and CART WAIT block
-_OWN_POLL = 1  # seconds at most for which the package's own calls do, within the timeout
+_LONGEST_POLL_MS = 60_000  # for which it lets CHANGES and CART WAIT block
 _FOREVER = 1 << 21  # seconds
 _CART_LISTS = 16  # the tags of the carts' records
 
@@ -24,14 +23,12 @@ def count_groups(topology: str) -> int:
     return len(json.loads(topology)["groups"])
 
 
-def place_of(command: Command, groups: int, codec: Codec) -> int | None:
+def place_of(command: Command, wait: float, groups: int, codec: Codec) -> int | None:
     """Returns the number of the connection that a command shares, or None if it may block, and so needs one to itself."""
     at, name = _inner(command)
-    if name in MAY_BLOCK:
+    if wait or name in MAY_BLOCK:
         return None
     if name == "CART" and _name(command, at + 1) == "WAIT":  # the waits of one connection run side by side
-        if wait_of(command):  # but it would hold up their replies
-            return None
         return groups + sum(_word(command, at + 2, codec)) % _CART_LISTS
     return slot_of(key_of(command, codec)) * groups // _SLOTS
 
@@ -53,13 +50,18 @@ def slot_of(key: bytes) -> int:
     return crc_hqx(tag if tag and closed else key, 0) % _SLOTS
 
 
-def wait_of(command: Command) -> float:
+def own_poll_ms(timeout: float) -> int:
+    """Returns for how long the package's own CHANGES and CART WAIT block. That fits within the timeout."""
+    return max(1, min(1000, int(timeout * 500)))
+
+
+def wait_of(command: Command, timeout: float) -> float:
     """Returns the seconds for which a command may block, on top of the timeout."""
     at, name = _inner(command)
     if name == "CART" and _name(command, at + 1) == "WAIT":
-        return _poll(_name(command, at + 3), 0)
+        return _poll(_name(command, at + 3), 0, timeout)
     if name == "CHANGES":
-        return max((_poll(_name(command, i + 1), _LONGEST_POLL) for i in range(at + 3, len(command)) if _name(command, i) == "BLOCK"), default=0)
+        return max((_poll(_name(command, i + 1), _LONGEST_POLL_MS, timeout) for i in range(at + 3, len(command)) if _name(command, i) == "BLOCK"), default=0)
     if name not in MAY_BLOCK:
         return 0
     if not name.startswith("XREAD"):
@@ -71,9 +73,9 @@ def wait_of(command: Command) -> float:
     return min(int(ms) / 1000 or _FOREVER, _FOREVER if name == "XREAD" else _LONGEST_WAIT)
 
 
-def _poll(ms: str, for_zero: float) -> float:
-    seconds = (min(int(ms), _LONGEST_POLL * 1000) / 1000 or for_zero) if ms.isdecimal() else 0
-    return seconds if seconds > _OWN_POLL else 0
+def _poll(word: str, ms_for_zero: int, timeout: float) -> float:
+    ms = (min(int(word), _LONGEST_POLL_MS) or ms_for_zero) if word.isdecimal() else 0
+    return ms / 1000 if ms > own_poll_ms(timeout) else 0
 
 
 def _inner(command: Command) -> tuple[int, str]:

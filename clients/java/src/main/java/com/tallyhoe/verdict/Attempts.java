@@ -111,7 +111,7 @@ record Attempts(Connections connections, long timeoutNanos, Terms terms) {
 
         Question(Command command, long deadline, boolean writes) {
             this.command = command;
-            this.deadline = deadline + command.waitNanos();
+            this.deadline = deadline + command.waitNanos(timeoutNanos);
             this.writes = writes;
         }
 

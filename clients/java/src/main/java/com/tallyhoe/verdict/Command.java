@@ -15,7 +15,6 @@ final class Command {
     private static final Set<String> POPS = Set.of("BLPOP", "BRPOP", "BLMPOP", "BLMOVE", "BRPOPLPUSH", "BZPOPMIN", "BZPOPMAX", "BZMPOP");
     private static final long LONGEST_WAIT_MS = 5000; // for which the server lets a write with an ID block
     private static final long LONGEST_POLL_MS = 60_000; // for which it lets CHANGES and CART WAIT block
-    private static final long OWN_POLL_MS = 1000; // for which the package's own calls do at most, within the timeout
     private static final long FOREVER_MS = 1L << 30;
 
     private final List<byte[]> words = new ArrayList<>();
@@ -50,14 +49,19 @@ final class Command {
         return at;
     }
 
+    /** Returns for how long the package's own CHANGES and CART WAIT block. That fits within the timeout. */
+    static long ownPollMs(long timeoutNanos) {
+        return Math.max(1, Math.min(1000, timeoutNanos / 2_000_000));
+    }
+
     /** Returns for how long it may block, on top of the timeout. */
-    long waitNanos() {
+    long waitNanos(long timeoutNanos) {
         int at = start();
         String name = name(at);
         if (POPS.contains(name)) return TimeUnit.MILLISECONDS.toNanos(LONGEST_WAIT_MS);
-        if (name.equals("CART") && name(at + 1).equals("WAIT")) return pollNanos(at + 3, 0);
+        if (name.equals("CART") && name(at + 1).equals("WAIT")) return pollNanos(at + 3, 0, timeoutNanos);
         for (int i = at + 3; name.equals("CHANGES") && i < words.size(); i++) {
-            if (name(i).equals("BLOCK")) return pollNanos(i + 1, LONGEST_POLL_MS);
+            if (name(i).equals("BLOCK")) return pollNanos(i + 1, LONGEST_POLL_MS, timeoutNanos);
         }
         while (name.startsWith("XREAD") && ++at < words.size() && !name(at).equals("STREAMS")) {
             if (name(at).equals("GROUP")) {
@@ -70,10 +74,10 @@ final class Command {
         return 0;
     }
 
-    private long pollNanos(int at, long msForZero) {
+    private long pollNanos(int at, long msForZero, long timeoutNanos) {
         if (!name(at).matches("[0-9]{1,18}")) return 0;
         long given = Long.parseLong(name(at)), ms = given == 0 ? msForZero : Math.min(given, LONGEST_POLL_MS);
-        return ms > OWN_POLL_MS ? TimeUnit.MILLISECONDS.toNanos(ms) : 0;
+        return ms > ownPollMs(timeoutNanos) ? TimeUnit.MILLISECONDS.toNanos(ms) : 0;
     }
 
     /** Drops FAILFAST, with which a resend could be called not applied though an earlier attempt has committed. */

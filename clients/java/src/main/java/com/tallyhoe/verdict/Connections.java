@@ -31,7 +31,8 @@ final class Connections {
 
     /** Makes one attempt. Its result is the reply, or Lost. */
     CompletableFuture<Object> send(Command command) {
-        if (places != null) return sendAt(places.of(command), command.pack(), command.waitNanos());
+        long waitNanos = command.waitNanos(timeoutNanos);
+        if (places != null) return sendAt(waitNanos > 0 ? Places.ALONE : places.of(command), command.pack(), waitNanos);
         return topology().thenCompose(reply -> {
             if (!(reply instanceof String text)) return CompletableFuture.completedFuture(reply);
             if (places == null) places = Places.of(text);

@@ -26,7 +26,6 @@ record Places(int groups) {
     }
 
     int of(Command command) {
-        if (command.waitNanos() > 0) return ALONE;
         int at = command.start();
         String name = command.name(at);
         if (name.equals("CHANGES") || name.startsWith("XREAD")) return ALONE;

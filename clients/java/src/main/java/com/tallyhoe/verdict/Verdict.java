@@ -46,7 +46,7 @@ public final class Verdict implements AutoCloseable {
 
     private Verdict(Attempts proxy, String id, long since) {
         this.proxy = proxy;
-        this.blockMs = Math.max(1, Math.min(1000, proxy.timeoutNanos() / 2_000_000));
+        this.blockMs = Command.ownPollMs(proxy.timeoutNanos());
         this.id = id;
         this.since = since;
     }
