@@ -704,3 +704,8 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [late10-3. An idle client that ended TLS right behind its write was refused](late10-3-an-idle-client-with-tls.md)
 - [late10-4. A refused `ONCE id EXEC` without a slot ended its connection](late10-4-an-exec-without-a-slot.md)
 - [J432. A `REQ` was told that nothing had run, though an attempt had committed](J432-a-req-was-told-that-nothing-had-run.md)
+- [conn10-1. After a failed `multi({ pipeline: false })`, the adapter for ioredis refused every command](conn10-1-a-failed-multi-had-ioredis-refuse-every-command.md)
+- [conn10-2. The adapter for ioredis named an ID that had no outcome](conn10-2-an-adapter-named-an-id-that-had-no-outcome.md)
+- [conn10-3. A long `CHANGES` or `CART WAIT` timed out with no fault](conn10-3-a-long-changes-or-cart-wait-timed-out.md)
+- [conn10-4. The guide said that a write that has lost changes nothing](conn10-4-the-guide-said-that-a-lost-write-changes-nothing.md)
+- [conn10-5. One lost reply cost redis-py the answers of a pipeline's writes](conn10-5-a-lost-reply-cost-redis-py-a-pipelines-answers.md)
