@@ -209,6 +209,26 @@ func TestAnArchiveTakesANewBaseWhenEntriesAreGone(t *testing.T) {
 	operate(t, local.Config{Nodes: 1, Groups: 2}).refuses("a place of its own", "archive", dir)
 }
 
+func TestAnArchiveHoldsNoMoreOfALogThanTheNodeCanSpare(t *testing.T) {
+	t.Parallel()
+	untimed(t)
+	o, dir := operate(t, local.Config{Nodes: 1, Groups: 2, ServeFlags: []string{"--process-memory", "256MiB"}}), t.TempDir()
+	a := o.archive(dir)
+	first := a.catchUp()
+	a.kill() // its hold lasts for five minutes
+	c, large := dial(t, o.Node("n1").Addr), strings.Repeat("x", 512<<10)
+	for i := range 80 { // several times a sixteenth of that memory
+		c.store("seat", fmt.Sprint(i, large))
+	}
+	c.store("seat", "ann")
+	a = o.archive(dir)
+	same(t, a.catchUp().Base.Name != first.Base.Name, true)
+	a.kill()
+	same(t, a.logged("no replica has the next entries"), true)
+	o.run("archive", "--verify", dir)
+	same(t, o.restoreArchive(dir).served("GET", "seat"), "ann")
+}
+
 func TestANodeKeepsABurstThatAnArchiveHasNotRead(t *testing.T) {
 	t.Parallel()
 	untimed(t)

@@ -37,6 +37,23 @@ A base that is under way is finished before any patch. To patch first would give
 
 Group time trails right clocks by a message's delay, and a cut must have nothing that was sent after its later date. So if the archiver's clock agrees within a second, the dates are widened to hold by both.
 
+### Two dates
+
+To date cuts by the cluster alone was a wrong guess. With the nodes' clocks wrong for 20 s, a restore brought back the mistake, or all history was pruned ([vault10-1](bugs/vault10-1-a-spell-of-wrong-clocks-spoilt-the-history.md)). One clock had now failed twice, once each way.
+
+| Option | Result |
+|---|---|
+| Never let a date fall | Not built. An hour's fast spell would give an hour of cuts one date. |
+| Read every header for each search | Not built. Two days are 170,000 segments, and a header cannot be checked without the rest of its file. |
+| **Keep both dates, and note in each header where one last fell** | The segments form stretches, which are searched one by one. With right clocks there is one. |
+
+- **Pruning.** A cut is old only if both dates are, and no earlier cut is young by both. So a slow spell cannot take what came before it, even with one clock. If all clocks were fast alike, pruning waits until that date is old.
+- **Restoring.** Each stretch and each clock may claim `--until` for a cut. The only cut that both clocks put shortly before that time wins. Failing that, the only claim wins, unless the other clock puts its cut later. All else is refused.
+- **Naming a cut.** A refusal prints times whose digits after the millisecond come from the cuts' numbers. A plain date would not do: two cuts can share it, and one in a thousand falls on a whole second.
+
+Before `finalize` there is only the archiver's date, so a wrong one shows only where the dates fall. An archiver of b01ab46a drops the note of that, and the segments up to its last then count as one stretch.
+If only one clock has a cut near the time, and the other calls that cut earlier, it is restored. It has nothing from after that time by either clock, but may be further short than it seems.
+
 ## Refusals
 
 To exit at the first 403 was the first thought. But an archive had outlasted a bucket that failed one request in eight, some with 403, and a change of secrets takes a moment. So a refusal ends the archiver only if nothing succeeds for 15 s.
@@ -62,3 +79,6 @@ These tests were changed:
 | TestGroupStartsOverAtAnotherVoter | It counts a word after the header, which now has that word as an address. |
 | Those that restore a file, and `local.Config.Backup` | They give `--beside-old`, since the old cluster runs on or its ports may be another test's. The latter also gives `--accept-apart`. |
 | The audit's plan `archive` | If a fault has left no cut near its time, it gives the cut that the refusal names, and judges as before. |
+| TestCutsAreDatedAndPrunedByTheClustersTime | Its two clocks differ throughout, so its time is now refused. It gives the time that the refusal names, and judges the cut as before. |
+
+TestAnArchiveTakesANewBaseWhenEntriesAreGone had also shown that a held log is bounded. TestAnArchiveHoldsNoMoreOfALogThanTheNodeCanSpare now does.

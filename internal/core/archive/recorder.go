@@ -43,6 +43,8 @@ type Cut struct {
 	Tails Tails  `json:"tails"`
 	Asked int64  `json:"asked_ms"` // it has every write that was acknowledged before this
 	Found int64  `json:"found_ms"` // and none that was sent after this
+
+	Own int64 `json:"own_ms,omitempty"` // Found by the archiver's clock, if that differed from the cluster's
 }
 
 // A Head is the state of an archive after one of its segments.
@@ -174,10 +176,11 @@ func (r *Recorder) Add(runs []Run) {
 	r.confirm()
 }
 
-// Offer takes the tails that leaders have given in an attempt at a cut, which was begun at m.
-func (r *Recorder) Offer(m Mark, tails Tails, asked, found int64) {
+// Offer takes the tails that leaders have given in an attempt at a cut, which was begun at m. Of cut, it takes the dates.
+func (r *Recorder) Offer(m Mark, tails Tails, cut Cut) {
 	if m.Base.Name != "" && r.Unbroken(m) && len(tails) == len(r.sources) && len(r.open) < maxOpenCuts {
-		r.open = append(r.open, Cut{Base: m.Base, Tails: tails, Asked: asked, Found: found})
+		cut.Base, cut.Tails = m.Base, tails
+		r.open = append(r.open, cut)
 		r.confirm()
 	}
 }

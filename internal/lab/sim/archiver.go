@@ -110,7 +110,7 @@ func (a *archiver) tryCut() {
 			a.callAll(leaders, func(g cluster.GroupID, r *replica.Replica) {
 				second = append(second, archiving.Tails{g: r.EndCut()})
 			}, func() {
-				recorder.Offer(mark, archiving.Unmoved(len(s.groups), first, second), asked, s.now.Milliseconds()+1)
+				recorder.Offer(mark, archiving.Unmoved(len(s.groups), first, second), archiving.Cut{Asked: asked, Found: s.now.Milliseconds() + 1})
 				again()
 			})
 		})

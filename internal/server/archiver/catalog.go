@@ -12,7 +12,6 @@ import (
 	"maps"
 	"regexp"
 	"slices"
-	"sort"
 	"strconv"
 	"time"
 
@@ -139,70 +138,18 @@ func (s *segment) follows(previous *segment) error {
 	return fmt.Errorf("%s was not written after %s: one of them is from another archive", segmentName(s.Number), segmentName(previous.Number))
 }
 
-var errNoCut = errors.New("the archive has no cut")
-
-// find returns a segment whose cut is the last that was found by until, or the last of all if that is zero.
-// It fails if a segment that cannot be read may have a better one.
-func (c *catalog) find(ctx context.Context, until time.Time) (*segment, error) {
-	if len(c.segments) == 0 {
-		return nil, fmt.Errorf("%w, nor any segment", errNoCut)
-	}
-	// Each segment repeats the latest cut, so one that cannot be read is no later than the next that can.
-	end := len(c.segments)
-	if !until.IsZero() {
-		end = sort.Search(end, func(i int) bool {
-			for _, n := range c.segments[i:] {
-				if s, err := readSegment(ctx, c.store, n); err == nil || ctx.Err() != nil {
-					return err != nil || s.Cut.Found > until.UnixMilli()
-				}
-			}
-			return true
-		})
-	}
-	var found *segment
-	var doubt error
-	for ; end > 0 && found == nil && ctx.Err() == nil; end-- {
-		if s, err := readSegment(ctx, c.store, c.segments[end-1]); err == nil {
-			found = s
-		} else {
-			doubt = err
-		}
-	}
-	if found != nil && found.Number < c.last() && doubt == nil {
-		_, doubt = readSegment(ctx, c.store, found.Number+1)
-	}
-	switch none := found == nil || found.Cut.To == 0 || !until.IsZero() && found.Cut.Found > until.UnixMilli(); {
-	case ctx.Err() != nil:
-		return nil, ctx.Err()
-	case none && doubt != nil:
-		return nil, doubt
-	case none && until.IsZero():
-		return nil, fmt.Errorf("%w, since its first base was never finished", errNoCut)
-	case none:
-		return nil, fmt.Errorf("%w from before %s", errNoCut, FormatTime(until.UnixMilli()))
-	case doubt != nil && found.Cut.Found != until.UnixMilli():
-		return nil, fmt.Errorf("%w; for the last cut before it, give --until %s", doubt, FormatTime(found.Cut.Found))
-	}
-	return found, nil
-}
-
 // prune removes the bases and segments that are needed neither for a restore to since, nor to any later time.
 func (c *catalog) prune(ctx context.Context, since time.Time) error {
-	oldest, err := c.find(ctx, since)
-	if errors.Is(err, errNoCut) {
-		return nil
-	} else if err != nil {
-		return err
-	}
+	first, doubt := c.firstNeeded(ctx, since)
 	// Bases go first, so that every base that is left has its segments.
 	var needless []string
 	for _, name := range slices.Sorted(maps.Keys(c.bases)) {
-		if c.bases[name] < oldest.Cut.Base.From {
+		if c.bases[name] < first {
 			needless = append(needless, name)
 		}
 	}
 	for _, n := range c.segments {
-		if n < oldest.Cut.Base.From {
+		if n < first {
 			needless = append(needless, segmentName(n))
 		}
 	}
@@ -211,5 +158,5 @@ func (c *catalog) prune(ctx context.Context, since time.Time) error {
 			return err
 		}
 	}
-	return nil
+	return doubt
 }

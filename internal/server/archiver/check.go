@@ -39,11 +39,11 @@ func (c *catalog) firstKept(ctx context.Context) uint64 {
 	if err != nil || last.Keep == 0 {
 		return c.segments[0]
 	}
-	oldest, err := c.find(ctx, time.UnixMilli(last.Sealed).Add(last.slack()-last.Keep))
+	first, err := c.firstNeeded(ctx, time.UnixMilli(last.Sealed).Add(last.slack()-last.Keep))
 	if err != nil {
 		return c.segments[0]
 	}
-	return max(c.segments[0], oldest.Cut.Base.From)
+	return max(c.segments[0], first)
 }
 
 func (c *catalog) checkFrom(ctx context.Context, first uint64) (oldest archive.Cut, err error) {

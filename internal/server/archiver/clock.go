@@ -3,6 +3,7 @@ package archiver
 import (
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/core/archive"
 	"github.com/tallyhoe/verdict/internal/core/kv"
 )
 
@@ -35,16 +36,16 @@ func (c clock) skew() time.Duration {
 	return skew
 }
 
-// span returns two dates between which all lies that happened from the reading to the answer.
-// If this machine's clock seems right too, they hold by both, since a reading is some milliseconds behind.
-func (c clock) span() (from, to int64) {
+// dated returns a cut with two dates between which all lies that happened from the reading to the answer.
+// If this machine's clock agrees, they hold by both, since a reading is some milliseconds behind. If not, the cut gets this machine's date too.
+func (c clock) dated() archive.Cut {
 	ownFrom, ownTo := c.asked.UnixMilli(), c.answered.UnixMilli()+1
 	if c.reading == 0 {
-		return ownFrom, ownTo
+		return archive.Cut{Asked: ownFrom, Found: ownTo}
 	}
-	from, to = c.reading, c.reading+c.answered.Sub(c.asked).Milliseconds()+1
+	from, to := c.reading, c.reading+c.answered.Sub(c.asked).Milliseconds()+1
 	if agree := func(a, b int64) bool { return max(a-b, b-a) <= to-from+kv.MaxClockError.Milliseconds() }; agree(from, ownFrom) && agree(to, ownTo) {
-		return min(from, ownFrom), max(to, ownTo)
+		return archive.Cut{Asked: min(from, ownFrom), Found: max(to, ownTo)}
 	}
-	return from, to
+	return archive.Cut{Asked: from, Found: to, Own: ownTo}
 }

@@ -39,7 +39,7 @@ func (s *session) findCuts(ctx context.Context, start func(task func(context.Con
 		_ = lateness.note(ctx, s.checkProgress()) // that is no refusal
 		skew := s.readClock().skew()
 		if skew != 0 && !skewed {
-			s.Logger.Warn("this machine's clock is wrong; cuts are dated by the cluster's", "ahead_by", skew.Round(time.Millisecond))
+			s.Logger.Warn("this machine's clock is wrong, or the cluster's are; cuts get both dates", "ahead_by", skew.Round(time.Millisecond))
 		}
 		skewed = skew != 0
 		paid = began.Add(max(paid.Sub(began), -savedCuts*s.pace()) + pauseShare*found.Paused)
@@ -80,8 +80,7 @@ func (s *session) awaitNextAttempt(ctx context.Context, began time.Time) {
 			return
 		}
 		s.with(func(r *archive.Recorder) {
-			asked, _ := s.clock.span()
-			failed = !r.Undecided() && r.Mark().Cut.Asked < asked
+			failed = !r.Undecided() && r.Mark().Cut.Asked < s.clock.dated().Asked
 		})
 	}
 }
@@ -121,8 +120,7 @@ func (s *session) tryCut(ctx context.Context) (found server.ArchiveFindings, _ e
 			return
 		}
 		s.clock = now
-		from, to := now.span()
-		r.Offer(mark, found.Tails, from, to)
+		r.Offer(mark, found.Tails, now.dated())
 		if r.Undecided() {
 			close(s.offered)
 			s.offered = make(chan struct{})

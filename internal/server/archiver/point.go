@@ -31,24 +31,22 @@ func Choose(ctx context.Context, store Store, until time.Time) (*Point, error) {
 	if err != nil {
 		return nil, err
 	}
-	last, err := c.find(ctx, until)
+	found, err := c.find(ctx, until)
 	if err != nil {
 		return nil, err
 	}
-	if last.Level > cluster.NewestLevel {
-		return nil, fmt.Errorf("the archive is of level %d; use a newer release", last.Level)
+	if found.Level > cluster.NewestLevel {
+		return nil, fmt.Errorf("the archive is of level %d; use a newer release", found.Level)
 	}
-	if base := last.Cut.Base; !until.IsZero() && base.From < c.segments[0] {
+	if base := found.Cut.Base; !until.IsZero() && base.From < c.segments[0] {
 		return nil, fmt.Errorf("%s is missing; was that time longer ago than --keep?", segmentName(base.From))
 	}
-	if err := last.checkReach(until); err != nil {
+	if err := found.checkReach(until); err != nil {
 		return nil, err
 	}
-	if last.Number != last.Cut.To { // a later segment may have later settings
-		last, err = readSegment(ctx, store, last.Cut.To)
-		if err != nil {
-			return nil, err
-		}
+	last, err := readSegment(ctx, store, found.Cut.To) // a later segment may have later settings
+	if err != nil {
+		return nil, err
 	}
 	addrs := last.Addrs
 	if end, err := readSegment(ctx, store, c.last()); err == nil { // it may be the damage that until avoids
@@ -60,13 +58,13 @@ func Choose(ctx context.Context, store Store, until time.Time) (*Point, error) {
 
 // checkReach fails if h's cut is far short of until or, if that is zero, of h's own entries.
 func (h *header) checkReach(until time.Time) error {
-	goal, what := until.UnixMilli(), "that time"
+	goal, date, what := until.UnixMilli(), later(h.Cut), "that time"
 	if until.IsZero() {
-		goal, what = h.Sealed, "the last writes that the archiver saw"
+		goal, date, what = h.Sealed, h.Cut.Found, "the last writes that the archiver saw"
 	}
-	if short := time.Duration(goal-h.Cut.Found) * time.Millisecond; short > h.slack() {
+	if short := time.Duration(goal-date) * time.Millisecond; short > h.slack() {
 		return fmt.Errorf("the last cut before %s is %v earlier, so the writes in between would be lost: files are missing, or the archiver marked no cuts then; "+
-			"to accept that, give --until %s", what, short, FormatTime(h.Cut.Found))
+			"to accept that, give --until %s", what, short, untilFor(h.Cut))
 	}
 	return nil
 }

@@ -116,7 +116,7 @@ func lastSound(cuts []archive.Cut, sound map[cluster.GroupID]uint64) string {
 			within = within && cut.Tails[g].Index <= index
 		}
 		if within {
-			return "to restore the last sound cut, give --until " + FormatTime(cut.Found)
+			return "to restore the last sound cut, give --until " + untilFor(cut)
 		}
 	}
 	return "no cut is sound since the last base, but --until can name one of an earlier base"

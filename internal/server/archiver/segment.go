@@ -63,6 +63,7 @@ type header struct {
 	Sealed int64          `json:"sealed_ms,omitempty"` // when its last entries had been read
 	Every  time.Duration  `json:"every_ns,omitempty"`
 	Keep   time.Duration  `json:"keep_ns,omitempty"`
+	Fell   uint64         `json:"fell,omitempty"` // the latest segment with whose cut some date went back
 }
 
 func (h *header) version() uint32 {

@@ -71,6 +71,9 @@ func (s *session) seal() *segment {
 	next.Previous, next.Level, next.Settings, next.Layout = s.stored.sum, s.level, s.settings, s.layout
 	next.Addrs, next.Sealed, next.Every, next.Keep = s.nodes.all(), s.clock.now(), s.Every, s.Keep
 	next.Head, next.runs = s.recorder.Seal()
+	if falls(s.stored.Cut, next.Cut) {
+		next.Fell = next.Number
+	}
 	return next
 }
 
