@@ -176,6 +176,21 @@ func TestAnArchiveGoesOnThroughItsCrashAMoveAndASecondArchiver(t *testing.T) {
 	same(t, o.restoreArchive(dir).served("GET", keyIn(o.Cluster, 0)), "3")
 }
 
+// awaitTrimOf calls write, and waits until the log of the key "seat" no longer has the first entry from then.
+func (o operator) awaitTrimOf(write func()) {
+	end := message.EntryID{Index: math.MaxUint64} // so that this survey holds nothing
+	var middle server.ArchiveFindings
+	name := o.status().Cluster
+	must(o.t, o.askFirst(bounded(o.t), "archive-cut", server.ArchiveSurvey{Cluster: name, Survey: archive.Survey{Stored: archive.Tails{0: end, 1: end}}}, &middle))
+	write()
+	held := middle.Holdings[slices.IndexFunc(middle.Holdings, func(h archive.Holding) bool { return h.Group == o.GroupOf("seat") })]
+	eventually(o.t, "the log is trimmed", func() bool {
+		var got server.ArchiveRuns
+		must(o.t, o.askFirst(bounded(o.t), "archive-read", server.ArchiveRead{Cluster: name, Node: held.Node, After: archive.Tails{held.Group: held.Applied}}, &got))
+		return len(got.Runs) == 0
+	})
+}
+
 func TestAnArchiveTakesANewBaseWhenEntriesAreGone(t *testing.T) {
 	t.Parallel()
 	untimed(t)
@@ -189,17 +204,7 @@ func TestAnArchiveTakesANewBaseWhenEntriesAreGone(t *testing.T) {
 	for i := range 40 { // several times the log's budget
 		c.store("seat", fmt.Sprint(i, large))
 	}
-	end := message.EntryID{Index: math.MaxUint64} // so that this survey holds nothing
-	var middle server.ArchiveFindings
-	name := o.status().Cluster
-	must(t, o.askFirst(bounded(t), "archive-cut", server.ArchiveSurvey{Cluster: name, Survey: archive.Survey{Stored: archive.Tails{0: end, 1: end}}}, &middle))
-	c.store("seat", "ann")
-	held := middle.Holdings[slices.IndexFunc(middle.Holdings, func(h archive.Holding) bool { return h.Group == o.GroupOf("seat") })]
-	eventually(t, "the log is trimmed", func() bool {
-		var got server.ArchiveRuns
-		must(t, o.askFirst(bounded(t), "archive-read", server.ArchiveRead{Cluster: name, Node: held.Node, After: archive.Tails{held.Group: held.Applied}}, &got))
-		return len(got.Runs) == 0
-	})
+	o.awaitTrimOf(func() { c.store("seat", "ann") })
 	a = o.archive(dir)
 	a.catchUp()
 	a.kill()
@@ -217,10 +222,12 @@ func TestAnArchiveHoldsNoMoreOfALogThanTheNodeCanSpare(t *testing.T) {
 	first := a.catchUp()
 	a.kill() // its hold lasts for five minutes
 	c, large := dial(t, o.Node("n1").Addr), strings.Repeat("x", 512<<10)
-	for i := range 80 { // several times a sixteenth of that memory
-		c.store("seat", fmt.Sprint(i, large))
-	}
-	c.store("seat", "ann")
+	o.awaitTrimOf(func() {
+		for i := range 80 { // several times a sixteenth of that memory
+			c.store("seat", fmt.Sprint(i, large))
+		}
+		c.store("seat", "ann")
+	})
 	a = o.archive(dir)
 	same(t, a.catchUp().Base.Name != first.Base.Name, true)
 	a.kill()
