@@ -709,3 +709,5 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [conn10-3. A long `CHANGES` or `CART WAIT` timed out with no fault](conn10-3-a-long-changes-or-cart-wait-timed-out.md)
 - [conn10-4. The guide said that a write that has lost changes nothing](conn10-4-the-guide-said-that-a-lost-write-changes-nothing.md)
 - [conn10-5. One lost reply cost redis-py the answers of a pipeline's writes](conn10-5-a-lost-reply-cost-redis-py-a-pipelines-answers.md)
+- [vault10-1. A spell of wrong clocks at the nodes spoilt an archive's history](vault10-1-a-spell-of-wrong-clocks-spoilt-the-history.md)
+- [vault10-2. No test showed that a held log is bounded](vault10-2-no-test-bounded-a-held-log.md)
