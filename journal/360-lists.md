@@ -12,8 +12,9 @@ A list is built on [rows](240-collections.md), as a sorted set is. But `ZPOPMIN`
 A fraction has digits of 64 bits. Halving each gap would lengthen the names by a digit after every 64 inserts before one pivot, so an insert stays near its only close neighbour.
 Names then grow only if each insert parts the last two, by a byte in four inserts.
 
-`LTRIM` makes the list anew if it keeps under a third and may not remove so many. So a million can be cut to a hundred, which removing could not do.
+`LTRIM` makes the list anew if it keeps under a third, and that is at most 256 KiB or it may not remove so many. So a million can be cut to a hundred, which removing could not do.
 At first the third alone decided. A model that tested lists found that a script could then not trim 400 elements of 50 kB to 100: the 5 MB that stayed counted as written.
+Removing whenever it was allowed failed too, as a second model showed: a trim of 20,050 elements to 100 left its transaction no changes for a push.
 
 ## What it costs
 

@@ -12,7 +12,7 @@ They were taken from the manual, and were not measured again. `git show f7a66b02
 - Deleting a pool frees its holds in the background. If the pool expires instead, each hold is freed at its own expiry time.
 - `SET` replaces a collection, and the memory of one that is gone is freed in the background. Any change to it makes a watch fail.
 - `LTRIM` has always won. `BITFIELD` has lost if each of its writes failed by `OVERFLOW FAIL`.
-- A list's element takes 16 bytes more than another member. `LTRIM` counts the elements that it removes, or, if it may not remove so many, those that it keeps if that is under a third. At the memory limit it counts all that it removes.
+- A list's element takes 16 bytes more than another member. `LTRIM` counts the elements that it removes, or those that it keeps if [it makes the list anew](360-lists.md). At the memory limit it counts all that it removes.
 - `XGROUP` and `XINFO` have no `HELP`. An exact trim counts what it removes, or what it keeps if that is less than half as much.
 - `$` is fixed when a blocking command begins. A waiting command logs nothing, so the consumer's `idle` in `XINFO` goes on rising.
 - Those who wait at one server are served in turn, but a new command may pass them. A key that gets another type ends the wait with `WRONGTYPE`.

@@ -187,7 +187,8 @@ func lrange(t *Tx, args [][]byte) value.Value {
 	return t.list(value.Array, s.of(c), showPayload)
 }
 
-// LTRIM key start stop makes the list anew if it may not remove so many elements, unless there is no memory for that.
+// LTRIM key start stop makes the list anew if it keeps far less than it removes, unless there is no memory for that.
+// It writes many bytes again only if it may not remove so many elements.
 func ltrim(t *Tx, args [][]byte) value.Value {
 	c, kept, failed := t.openSpan(args[1], effect.ListType, byRank, args[2], args[3])
 	if c == nil {
@@ -197,7 +198,7 @@ func ltrim(t *Tx, args [][]byte) value.Value {
 	case removed == 0:
 	case kept.len() == 0:
 		d.clear()
-	case removed > t.changesLeft() && removed > 2*kept.len() && !t.rules.Full:
+	case removed > 2*kept.len() && !t.rules.Full && (removed > t.changesLeft() || d.hasFewBytes(kept)):
 		if t.mayChange(kept.len()) {
 			d.keepOnly(kept)
 		}
@@ -206,6 +207,16 @@ func ltrim(t *Tx, args [][]byte) value.Value {
 		d.pop(false, int64(kept.from))
 	}
 	return value.Of(value.OK)
+}
+
+func (d deque) hasFewBytes(s span) bool {
+	left := 256 << 10 // a sixteenth of what a script may write
+	for m := range s.of(d.Collection) {
+		if left -= len(m.Payload); left < 0 {
+			return false
+		}
+	}
+	return true
 }
 
 func (d deque) keepOnly(kept span) {

@@ -54,6 +54,13 @@ func TestATrimIsNotChargedForTheBytesThatItKeeps(t *testing.T) {
 	g.expect(t, "EVAL return(redis.call('LTRIM',KEYS[1],0,99)) 1 l -> +OK", "LLEN l -> :100")
 }
 
+func TestATrimThatKeepsLittleLeavesRoomForOtherChanges(t *testing.T) {
+	g := newGroup()
+	g.fillList("{t}l", 19_000)
+	g.fillList("{t}m", 2_000)
+	g.expect(t, "EVAL redis.call('LTRIM',KEYS[1],0,99)return(#redis.call('LPOP',KEYS[2],1500)) 2 {t}l {t}m -> :1500", "LLEN {t}l -> :100")
+}
+
 // Each way of inserting keeps the order, and takes little memory.
 func TestInsertsAtOnePlace(t *testing.T) {
 	const inserts = 1500
