@@ -3,10 +3,12 @@ package e2e
 import (
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/tallyhoe/verdict/internal/lab/local"
+	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/cart"
 )
 
@@ -24,10 +26,18 @@ func newBoxOffice(t *testing.T) *boxOffice {
 	b.c = dial(t, b.Addrs()[0])
 	b.c.served("POOLLIMIT", "{gig:1}:floor", 10)
 	b.buy("ann", "{gig:1}:A1", 4)
+	b.extract = b.extractNow(t, "gig:*")
+	return b
+}
+
+func (b *boxOffice) backUp(t *testing.T) string {
 	file := filepath.Join(t.TempDir(), "backup")
 	b.run("backup", file)
-	b.extract = saved(t, string(b.run("restore", file, "--tag", "gig:*")))
-	return b
+	return file
+}
+
+func (b *boxOffice) extractNow(t *testing.T, tags string) string {
+	return saved(t, string(b.run("restore", b.backUp(t), "--tag", tags)))
 }
 
 func (b *boxOffice) buy(name, seat string, units int) {
@@ -122,7 +132,85 @@ func TestAnUndoOfAMarkGivesNoUnitsToALaterPool(t *testing.T) {
 	b.run("delete", "--match", "{gig:*", "--yes")
 	b.c.served("POOLLIMIT", "{gig:1}:floor", 10)
 	b.buy("bob", "{gig:1}:A2", 6)
-	b.load(b.extract)
+	b.refuses("do not make them whole: ann.", "load", b.extract)
+	b.expectSold(nil, 6)
 	b.refund("ann")
 	b.expectSold(nil, 6)
+}
+
+func TestASecondUndoBringsBackNoSaleThatItsPoolLacks(t *testing.T) {
+	for name, deleted := range map[string]string{"the show": "{gig:*", "the records too": "*"} {
+		t.Run(name, func(t *testing.T) {
+			b := newBoxOffice(t)
+			b.buy("bob", "{gig:1}:A2", 6)
+			later := b.extractNow(t, "gig:*")
+			b.run("delete", "--match", deleted, "--yes")
+			b.load(b.extract)
+			b.refuses("do not make them whole: bob.", "load", later, "--again")
+			same(t, b.c.served("EXISTS", "{gig:1}:A2", "{gig:1}/cart:bob"), any(int64(0)))
+
+			b.run("delete", "--match", "{gig:*", "--yes") // as the error advises
+			b.run("load", later, "--again")
+			b.run("repair-carts")
+			b.expectSold("sold:ann", 10)
+			b.refund("bob")
+			b.expectSold("sold:ann", 4)
+		})
+	}
+}
+
+func TestACartThatIsCompletedByHandAfterAnUndoGetsItsUnitsBack(t *testing.T) {
+	b := newBoxOffice(t)
+	const allowance = "{gig:1}:limit:bob"
+	reserve := []any{"RESERVE", allowance, "bob", 2, "PX", 3600000, "LIMIT", 4}
+	b.c.served(reserve...)
+	b.c.served("CART", "CONFIRM", "bob", allowance, 2)
+	b.awaitRecord("bob", "sold")
+	b.run("delete", "--match", "{gig:1}:*", "--yes")
+	b.load(b.extract)
+
+	b.c.served(reserve...)
+	b.c.served("CLAIM", allowance, "bob")
+	b.c.served("SET", "{gig:1}/cart:bob", "sold")
+	b.run("repair-carts")
+	b.refund("bob")
+	same(t, b.c.served("POOL", allowance).([]any)[1], any(int64(0)))
+}
+
+func TestAnUndoNoticesThatAPoolWasMadeAnewBesideItsCartsMarks(t *testing.T) {
+	b := newBoxOffice(t)
+	bug := mark.OpenBug(t, "cart11-1", "does not count")
+	b.run("delete", "--match", "{gig:1}:*", "--yes")
+	b.c.served("POOLLIMIT", "{gig:1}:floor", 10)
+	if _, err := b.Run(bounded(t), "load", b.extract); err == nil && b.c.served("POOL", "{gig:1}:floor").([]any)[1] != int64(4) {
+		bug.Errorf("the load has succeeded, and the pool does not count ann's units")
+	}
+}
+
+func TestALoadOfOneLineOfAnExtractKeepsTheCarts(t *testing.T) {
+	b := newBoxOffice(t)
+	bug := mark.OpenBug(t, "cart11-2", "deleted the mark")
+	b.c.served("RESERVE", "{gig:2}:floor", "bob", 2, "PX", 3600000, "LIMIT", 10)
+	b.c.served("CART", "CONFIRM", "bob", "{gig:2}:floor", 2)
+	b.awaitRecord("bob", "sold")
+	lines := strings.Split(string(b.run("restore", b.backUp(t), "--tag", "gig:2")), "\n")
+	lines = slices.DeleteFunc(lines, func(line string) bool { return !strings.Contains(line, `"type":"pool"`) })
+	b.c.served("DEL", "{gig:2}:floor")
+	_, _ = b.Run(bounded(t), "load", saved(t, lines[0])) // it may refuse
+	if b.c.served("GET", "{gig:2}/cart:bob") != "sold" {
+		bug.Errorf("the load has deleted the mark of a cart that the pool counts")
+	}
+}
+
+func TestARefundWhileACartsRecordIsDeletedOutlastsTheUndo(t *testing.T) {
+	b := newBoxOffice(t)
+	bug := mark.OpenBug(t, "cart11-4", "is still sold")
+	everything := b.extractNow(t, "*")
+	b.run("delete", "--match", "*", "--yes")
+	same(t, b.c.served("CART", "REFUND", "ann"), any(int64(1)))
+	b.load(everything)
+	b.run("repair-carts")
+	if strings.HasPrefix(fmt.Sprint(b.c.served("GET", cart.ListOf("ann").Record("ann"))), "sold ") {
+		bug.Errorf("the cart is still sold")
+	}
 }

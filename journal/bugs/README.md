@@ -711,3 +711,7 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [conn10-5. One lost reply cost redis-py the answers of a pipeline's writes](conn10-5-a-lost-reply-cost-redis-py-a-pipelines-answers.md)
 - [vault10-1. A spell of wrong clocks at the nodes spoilt an archive's history](vault10-1-a-spell-of-wrong-clocks-spoilt-the-history.md)
 - [vault10-2. No test showed that a held log is bounded](vault10-2-no-test-bounded-a-held-log.md)
+- [cart11-1. A second undo, from a later backup, oversold a pool](cart11-1-a-second-undo-oversold-a-pool.md)
+- [cart11-2. A load of some lines of an extract deletes carts' marks](cart11-2-a-cut-extract-deletes-marks.md)
+- [cart11-3. A cart that was completed by hand got no units back](cart11-3-a-cart-completed-by-hand-got-no-units-back.md)
+- [cart11-4. A refund that came while a cart's record was deleted is never made](cart11-4-a-refund-of-a-deleted-record-is-dropped.md)

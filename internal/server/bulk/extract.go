@@ -40,7 +40,7 @@ type line struct {
 	Base64 bool   `json:"base64,omitempty"`
 	Origin uint64 `json:"origin,omitempty,string"` // a pool's
 
-	Restores []string `json:"restores"` // on every line, since a file may be cut down to some
+	Restores []string `json:"restores"` // on every line, since programs take each line for a key
 }
 
 // hasTag reports whether one of the patterns matches a key's tag.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tallyhoe/verdict/client"
 	"github.com/tallyhoe/verdict/internal/model/cart"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
 // An undo is what a load of an [Extract] does about carts. A part's mark, note and items are true only together, so they come
@@ -21,12 +22,15 @@ import (
 //  2. The cluster's mark is deleted before an item of its part is written, and the file's is written after all of them.
 //     So a refund in between finds no mark, frees nothing, and leaves a mark that shows it.
 //  3. A part that the file lacks loses its note if its items are gone, since a note would say that the seller meant that.
+//  4. A mark is never brought back beside a pool that is kept. That pool may be new, or from another file, and not count the part's units.
 //
 // See journal/480-undoing-a-show-with-carts.md.
 type undo struct {
 	in       *client.Client
 	resumed  bool            // an earlier run has found 1 to hold, and has deleted the marks
 	replaced map[string]bool // the file's keys, if they replace the cluster's
+
+	keptPools map[string]int // of the file's, by their tag with its braces
 
 	mu      sync.Mutex
 	parts   map[partID]*part
@@ -97,8 +101,8 @@ const (
 
 func (p *part) source(resumed bool) source {
 	kept, lost := p.keptSeats+p.keptPools, p.lostSeats+p.lostPools
-	wasDeleted := p.mark == "" && (p.record == cart.Sold || p.record == cart.Open) // while it had its items
 	if !hasItems(p.savedMark) {
+		wasDeleted := p.mark == "" && (p.record == cart.Sold || p.record == cart.Open) // while it had its items
 		isLater := p.savedMark == "" && (hasItems(p.mark) || wasDeleted && p.hasNote && !p.savedNote)
 		switch {
 		case !isLater, p.mark != "" && lost == 0:
@@ -117,7 +121,7 @@ func (p *part) source(resumed bool) source {
 		return fromNeither
 	case p.mark != "" && lost == 0:
 		return fromCluster
-	case hasItems(p.mark), wasDeleted, p.keptPools == 0: // a seat says whose it is, but a pool does not say what it has been given back
+	case hasItems(p.mark), p.keptPools == 0: // a seat says whose it is, but a pool does not say whose units it counts
 		return fromFile
 	case p.mark != "" && p.lostPools == 0:
 		return fromCluster
@@ -128,7 +132,7 @@ func (p *part) source(resumed bool) source {
 // beginUndo changes nothing if it names a cart. For a file that is no extract it does nothing.
 func (l *Load) beginUndo(ctx context.Context) (*undo, error) {
 	u := &undo{
-		in: l.To, resumed: l.mark.From > 0 || l.mark.States != "", replaced: map[string]bool{},
+		in: l.To, resumed: l.mark.From > 0 || l.mark.States != "", replaced: map[string]bool{}, keptPools: map[string]int{},
 		parts: map[partID]*part{}, awaited: map[string]string{}, freed: map[string][]string{}, torn: map[string]bool{},
 	}
 	if len(l.File.tags) == 0 {
@@ -158,12 +162,16 @@ func (u *undo) findParts(ctx context.Context, f *File, replace bool) error {
 		}
 		return u.parts[id]
 	}
+	pools := map[string][]string{}
 	for r, err := range f.records(func(string) {}) {
 		if err != nil {
 			return err
 		}
 		if replace {
 			u.replaced[r.key] = true
+		} else if r.steps[0].name == "POOLLIMIT" {
+			tag, _ := cluster.Tag([]byte(r.key))
+			pools[string(tag)] = append(pools[string(tag)], r.key)
 		}
 		if id, isMark, isNote := partOf(r.key); isMark {
 			add(id).savedMark = cart.State(r.text())
@@ -179,6 +187,19 @@ func (u *undo) findParts(ctx context.Context, f *File, replace bool) error {
 			if id, isMark, isNote := partOf(key); (isMark || isNote) && hasTag([]byte(key), f.tags) {
 				add(id)
 			}
+		}
+	}
+	return u.countKeptPools(ctx, pools)
+}
+
+func (u *undo) countKeptPools(ctx context.Context, byTag map[string][]string) error {
+	for tag, pools := range byTag {
+		for _, batch := range batchesOfKeys(pools) {
+			exist, err := u.in.Read(ctx, "EXISTS", batch[0], batch[1:]...)
+			if err != nil {
+				return err
+			}
+			u.keptPools["{"+tag+"}"] += int(exist.N)
 		}
 	}
 	return nil
@@ -217,6 +238,9 @@ func (u *undo) read(ctx context.Context, p *part) error {
 		if described.Tag == p.tag {
 			p.items = described.Items
 		}
+	}
+	if p.items == nil && p.mark == "" && hasItems(p.savedMark) { // with its record and note gone, any pool may be its own
+		p.keptPools = u.keptPools[p.tag]
 	}
 	for _, it := range p.items {
 		exists, err := u.in.Read(ctx, "EXISTS", it.Key)
@@ -268,7 +292,7 @@ func (u *undo) clear(ctx context.Context, p *part) error {
 		unchanged = client.Version(mark, p.version)
 	}
 	if p.savedMark == "" {
-		effects = append(effects, client.Delete(cart.Note(p.tag, p.name)))
+		effects = append(effects, client.Delete(cart.Note(p.tag, p.name)), client.Delete(cart.Pools(p.tag, p.name)))
 	}
 	o, err := settle(ctx, u.in, new(client.Command).Txn([]client.Condition{unchanged}, effects))
 	if err == nil && !o.Won() {
@@ -292,6 +316,7 @@ func (u *undo) failure() error {
 		return nil
 	}
 	return fmt.Errorf("these carts have changed since the file was made, and the cluster's keys and the file's do not make them whole: %s. "+
-		"Restore a later time, or leave out the tags that have lost nothing, or delete all of the show; then load it with --again, and run 'verdict repair-carts'",
+		"Restore a later time, or leave out the tags that have lost nothing. If that does not help, or a pool has been loaded or made anew since the loss, "+
+		"delete all of the show. Then load it with --again, and run 'verdict repair-carts'",
 		strings.Join(slices.Sorted(maps.Keys(u.torn)), " "))
 }
