@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallyhoe/verdict/client"
 	"github.com/tallyhoe/verdict/internal/lab/local"
+	"github.com/tallyhoe/verdict/internal/model/cart"
 )
 
 // Gateways in different languages share IDs and carts, so each must understand what another has left.
@@ -71,9 +72,16 @@ func (s conformance) binaryCarts(t *testing.T) {
 }
 
 func (s conformance) absentCart(t *testing.T) {
-	same(t, dial(t, s.Addrs()[0]).served("CART", "REFUND", "absent"), any(int64(1))) // a client would wait for its timeout
-	for name, d := range s.drivers {
-		expectStory(t, name, d, "refund-cart absent -> refused")
+	c := dial(t, s.Addrs()[0])
+	for language, hasty := range startDrivers(t, s.proxySite, 500*time.Millisecond) { // the first refund waits for its whole timeout
+		eventually(t, language+" is connected", func() bool { return hasty("release - ann {absent}:0") == "lost" })
+		var name string
+		eventually(t, language+" orders a refund within its timeout", func() bool {
+			name = "absent-" + client.NewID().String()
+			same(t, hasty("refund-cart "+name), "pending")
+			return c.served("EXISTS", cart.ListOf(name).EarlyRefund(name)) == int64(1)
+		})
+		expectStory(t, name, s.drivers[language], "refund-cart @ -> refused")
 	}
 }
 
