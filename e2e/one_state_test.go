@@ -11,6 +11,8 @@ import (
 	"testing"
 
 	"github.com/tallyhoe/verdict/internal/lab/local"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/storage/store"
 )
 
 var levelElevenRelease = flag.String("level-11-release", "", "the absolute path of a verdict command that was built from b01ab46a")
@@ -130,6 +132,20 @@ func TestAFolderOfLevel11KeepsTheSalesOfPipelinesThatScan(t *testing.T) {
 		}
 		o.expectSold(sold, n)
 	})
+}
+
+func TestARestartBeforeTheFetchBringsNoGuessBack(t *testing.T) {
+	t.Parallel()
+	folder := filepath.Join(unzip(t, ambiguousFiles), "pipelines")
+	blank := func(served bool) bool {
+		s, replicas, err := store.Open(folder, store.Options{Apply: true, HeldElsewhere: func(groups []cluster.GroupID) []cluster.GroupID {
+			return slices.DeleteFunc(groups, func(cluster.GroupID) bool { return !served })
+		}})
+		must(t, err)
+		must(t, s.Close())
+		return replicas[0].State.Blank && replicas[0].KV == nil
+	}
+	same(t, [4]bool{blank(true), blank(true), blank(true), blank(false)}, [4]bool{true, true, true, false})
 }
 
 func TestAGroupThatAnAmbiguousEntryHasStoppedServesAgain(t *testing.T) {

@@ -78,8 +78,11 @@ func compareBeforeFinalize(cmd *cobra.Command, r *remote) error {
 	if err := r.admin(cmd.Context(), "upgrade-status", server.FinalizeRequest{}, &u); err != nil {
 		return err
 	}
-	if u.Level != cluster.CollectionLevel || u.Target == u.Level || len(u.Obstacles) > 0 {
+	if u.Level != cluster.CollectionLevel || u.Target == u.Level {
 		return nil
+	}
+	if err := u.Refusal(); err != nil { // the obstacle may be gone when finalize looks
+		return err
 	}
 	differences, err := backup.Compare(cmd.Context(), r.askForPieces(), groupProgress(cmd, "compared"))
 	if len(differences) > 0 {

@@ -19,6 +19,7 @@ type identity struct {
 	admitted chan struct{} // closed once self and the server's [member] are set
 	stopping atomic.Bool
 	allowed  atomic.Pointer[allowance]
+	guessed  atomic.Pointer[[]cluster.GroupID] // see [server.servedByOthers]
 }
 
 func (me *identity) isMember() bool {

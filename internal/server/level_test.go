@@ -84,7 +84,7 @@ func TestAnOutdatedClusterIsFinalizedOnlyIfMostNodesAnswerAndNoneIsOlder(t *test
 		{census{releases: releases{"a": own, "b": own, "c": earlier}}, []string{"c"}, "c supports only"},
 		{census{releases: releases{"a": own, "b": own}, refusals: map[string]error{"c:1": transport.ErrRefused}}, nil, "c may run an earlier release"},
 	} {
-		err := c.found.upgrade(m, c.gone).refusal()
+		err := c.found.upgrade(m, c.gone).Refusal()
 		if (err == nil) != (c.refusal == "") || err != nil && !strings.Contains(err.Error(), c.refusal) {
 			t.Errorf("case %d: got %v, want %q", i, err, c.refusal)
 		}

@@ -169,7 +169,7 @@ func (u *upgrader) finalize(ctx context.Context, req FinalizeRequest) (Upgrade, 
 	found := u.survey(ctx, u.addrs(ctx))
 	upgrade := found.upgrade(u.cached(), req.Gone)
 	if found.level == 0 { // or else it has been done, and this node is about to hear so
-		if err := upgrade.refusal(); err != nil {
+		if err := upgrade.Refusal(); err != nil {
 			return upgrade, err
 		}
 		offer(u.finalized, none{})

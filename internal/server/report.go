@@ -23,6 +23,8 @@ type report struct {
 	placement.Report
 	Version     uint64 `json:"version"` // of its map
 	Incarnation uint64 `json:"incarnation,omitempty"`
+
+	Guessed []cluster.GroupID `json:"guessed,omitempty"` // its start has guessed at their entries of level 11
 }
 
 type reportRequest struct {
@@ -72,7 +74,10 @@ func (rp *reporter) report(_ context.Context, req reportRequest) (report, error)
 	if req.Successors != nil {
 		rp.node.SetSuccessors(req.Successors)
 	}
-	r := report{placement.Report{Node: rp.self, Stopping: rp.stopping.Load()}, rp.cached().Version, rp.listing().Incarnation}
+	r := report{Report: placement.Report{Node: rp.self, Stopping: rp.stopping.Load()}, Version: rp.cached().Version, Incarnation: rp.listing().Incarnation}
+	if guessed := rp.guessed.Load(); guessed != nil {
+		r.Guessed = *guessed
+	}
 	r.Settings, r.Neighbours = rp.settings().Version, rp.node.Neighbours()
 	r.Callers = rp.callers.list(rp.cached(), r.Neighbours)
 	if err := rp.node.Trouble(); err != nil {

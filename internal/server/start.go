@@ -5,11 +5,9 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/tallyhoe/verdict/internal/core/placement"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/node"
 	"github.com/tallyhoe/verdict/internal/storage/store"
-	"github.com/tallyhoe/verdict/internal/sys/sleep"
 )
 
 // This file makes a running member of a process that has a record, or has just been given one.
@@ -101,42 +99,4 @@ func (s *server) bootstrap(c *FoundingPlan, self cluster.NodeID) error {
 	s.saved = slices.DeleteFunc(s.saved, func(r store.Replica) bool { return slices.Contains(empty, r.Group) })
 	s.saved = append(s.saved, replicas...)
 	return err
-}
-
-// servedByOthers returns those of groups that have a leader and a healthy majority without the node self, which has not started yet.
-// It gives them a few election timeouts, since this node may have led them until it was killed.
-func (s *server) servedByOthers(ctx context.Context, self cluster.NodeID, groups []cluster.GroupID) (served []cluster.GroupID) {
-	const rounds = 5
-	others := slices.DeleteFunc(slices.Clone(s.cached().Nodes), func(n cluster.Node) bool { return n.ID == self })
-	for range rounds {
-		reports, errs := each(others, func(n cluster.Node) (report, error) {
-			return callNode[report](ctx, &s.calls, askTimeout, n, "report", nil)
-		})
-		served = nil
-		for _, r := range reports {
-			for _, replica := range r.Replicas {
-				if slices.Contains(groups, replica.Group) && !slices.Contains(served, replica.Group) && leadsWithout(r.Node, replica, self) {
-					served = append(served, replica.Group)
-				}
-			}
-		}
-		if len(served) == len(groups) || !slices.Contains(errs, nil) || !sleep.For(ctx, s.electionTimeout()) {
-			break
-		}
-	}
-	return served
-}
-
-func leadsWithout(leader cluster.NodeID, r placement.Replica, self cluster.NodeID) bool {
-	voters, healthy := 0, 0
-	for _, m := range r.Members.List {
-		if m.Learner {
-			continue
-		}
-		voters++
-		if m.Node != self && (m.Node == leader || slices.Contains(r.Healthy, m.Node)) {
-			healthy++
-		}
-	}
-	return r.Leading && !r.Members.Joint() && 2*healthy > voters
 }

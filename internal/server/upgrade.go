@@ -35,8 +35,8 @@ type FinalizeRequest struct {
 	Gone []string `json:"gone,omitempty"` // lost nodes, which a cluster with outdated folders need not count
 }
 
-// refusal returns u's obstacles as an error, or nil if there are none.
-func (u Upgrade) refusal() error {
+// Refusal returns u's obstacles as an error, or nil if there are none.
+func (u Upgrade) Refusal() error {
 	if len(u.Obstacles) == 0 {
 		return nil
 	}
@@ -80,7 +80,7 @@ func (e *mapEditor) finalizeUpgrade(ctx context.Context, _ FinalizeRequest) (Upg
 		return Upgrade{}, fmt.Errorf("nothing has changed: %w", err)
 	}
 	u := upgradeOf(statusOf(a.m, found))
-	if err := u.refusal(); err != nil || u.Target == u.Level {
+	if err := u.Refusal(); err != nil || u.Target == u.Level {
 		return u, err
 	}
 	if err := e.raiseLevel(ctx, a.m.Nodes, u.Target); err != nil {

@@ -196,8 +196,14 @@ var errAmbiguous = errors.New("its log has an entry of level 11 that may have do
 // mistrustGuesses drops the states that [Options.HeldElsewhere] names.
 func (r *recovery) mistrustGuesses() {
 	var groups []cluster.GroupID
+	found := r.found.Groups()
 	for g, l := range r.snapshots {
-		if l.state != nil && l.played.replay != nil && l.played.replay.Ambiguous() {
+		if l.state == nil {
+			continue
+		}
+		// A log that an earlier start has set aside would come back, and be replayed, only later.
+		mayGuessLater := found[g].Head.Aside != 0 && l.state.RowsLoaded() && l.state.Rules().Level < cluster.MemberChargeLevel
+		if mayGuessLater || l.played.replay != nil && l.played.replay.Ambiguous() {
 			groups = append(groups, g)
 		}
 	}
