@@ -22,7 +22,7 @@ Such an entry can be *ambiguous*: the leader that answered the clients had leave
 And a write that ran twice left a set's count wrong, where b01ab46a had replayed rightly, since it had loaded no rows. My upgrade step, to replace a node whose log warned, was only a warning. So:
 
 - A state that has loaded no rows does just what b01ab46a did.
-- **A starting node whose replay was ambiguous asks the others.** If the group has a leader and a healthy majority without it, it sets its replica aside like one that cannot be read, and fetches their state. That state was never replayed, or has come from one that was not. Both of the model's scripts then lose nothing.
+- **A starting node whose replay was ambiguous asks the others.** If the group has a leader and a healthy majority without it, it sets its replica aside like one that cannot be read, and fetches their state. That state was never replayed, or has come from one that was not, unless [a second fault has made some node guess](bugs/up11-3-right-replicas-copied-a-guess.md). Both of the model's scripts then lose nothing.
 - Only a group that is down as a whole, or has one replica, is left with the guess. So is an archive.
 
 A script that is logged whole has nearly always succeeded in the forecast, since an error is short enough to be decided. So at level 11 limits go by the least charge. A draw's seed goes by the replica's own leaves, which is the best guess that there is.

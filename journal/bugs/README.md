@@ -715,3 +715,7 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [cart11-2. A load of some lines of an extract deletes carts' marks](cart11-2-a-cut-extract-deletes-marks.md)
 - [cart11-3. A cart that was completed by hand got no units back](cart11-3-a-cart-completed-by-hand-got-no-units-back.md)
 - [cart11-4. A refund that came while a cart's record was deleted is never made](cart11-4-a-refund-of-a-deleted-record-is-dropped.md)
+- [up11-1. Two replicas set themselves aside, and the group was down for good](up11-1-two-replicas-set-themselves-aside.md)
+- [up11-2. A restart during the fetch brought the guess back](up11-2-a-restart-brought-a-guess-back.md)
+- [up11-3. A node guessed too soon, and right replicas copied it](up11-3-right-replicas-copied-a-guess.md) **open**
+- [up11-4. `finalize` skipped its comparison if a node was briefly silent](up11-4-finalize-skipped-its-comparison.md)

@@ -1,0 +1,21 @@
+# up11-3. A node guessed too soon, and right replicas copied it
+
+**Found by** a model that tested the fix of [twins10-1](twins10-1-an-upgrade-guessed-at-old-entries.md). If a peer crashed or was paused while a node started, that node guessed. The next ones could then fetch its state, so all lacked the same 33 seats, and `finalize` passed.
+
+**The cause.** The node asked five times, in about a second. And nothing stops the upgrade after a guess.
+
+**The partial fix.** It asks for up to 30 s, while any peer has a state that it has not guessed at. A peer that is down for 8 s, or paused for 21 s, then costs nothing (6 of 6). The changelog says what to do after a guess.
+
+**Still open.** With a peer away for over 30 s, or two followers restarted together, the tester's script still loses those seats at the guesser (5 of 5), and at every node in 2 of those runs, since it goes on without heeding the warning.
+
+| Option | Why not |
+|---|---|
+| Wait without end | Two ambiguous replicas would wait for each other, though the third is right. |
+| Fetch from no node that has guessed | The fetcher has lost its memory by then, and could only guess too. |
+| `can-stop` refuses the last right copies while a peer has guessed | Not built, and the next thing to try. Reports now say who has guessed. |
+
+The tester also saw a node lack 38 seats once, after going back to b01ab46a during a fetch. That release replays by its own guess.
+
+**Test** of the fix: TestWhoServesAGroupWithoutAStartingNode.
+
+**Expected to fail:** TestAGuessIsNotCopiedForTheTruth.
