@@ -37,11 +37,11 @@ func TestAnAdaptersWordForAWriteInDoubtNamesTheProxysTag(t *testing.T) {
 	node, tag := dial(t, c.Addrs()[0]), "shop"
 	groupOf := func(key string) any { return node.do("LOCATE", key).([]any)[0] }
 	const way = "lost-watched-exec"
-	for groupOf(tag) == groupOf(way) || groupOf(tag) == groupOf("no-ready-check") {
+	for groupOf(tag) == groupOf(way) || groupOf(tag) == groupOf("no-ready-check") || groupOf(tag) == groupOf("other-info") {
 		tag += "s"
 	}
 	_, port, _ := net.SplitHostPort(startSidecar(t, c, "--tag", tag).addr)
-	for _, way := range []string{way, "no-ready-check"} {
+	for _, way := range []string{way, "no-ready-check", "other-info"} {
 		t.Run("ioredis "+way, func(t *testing.T) {
 			argv := append(inNode(t, "testdata/adapters/ways.mjs"), port, way, c.Addrs()[0])
 			same(t, output(t, "", argv[0], argv[1:]...), "ok\n")

@@ -40,3 +40,27 @@ func TestThePackagesSendNoWriteToAProxyThatIsTooOld(t *testing.T) {
 		})
 	}
 }
+
+// A client that has not reached its proxy cannot tell whether that has a tag. A node would look for a bare ID in the wrong group.
+func TestAPackageThatDoesNotKnowTheTagGivesAnIDThatOnlyAPackageTakes(t *testing.T) {
+	t.Parallel()
+	untimed(t)
+	c := startCluster(t, local.Config{Nodes: 1, Groups: 4})
+	url := startSidecar(t, c, "--tag", "shop").url()
+	const notReady = "-NOTREADY no leader\r\n"
+	down := fakeProxyThatLocates(t, notReady, func([]any) string { return notReady })
+	for name, program := range driverPrograms {
+		t.Run(name, func(t *testing.T) {
+			id, working := newID(), startDriver(t, append(program(t), url, "60000"))
+			expectStory(t, name, working, fmt.Sprintf("incr %s @ -> won 1", id))
+			expectStory(t, name, startDriver(t, append(program(t), down, "50")), fmt.Sprintf(`incr %[1]s @ -> unknown %[1]s{}
+				incr %[1]s{} @ -> unknown %[1]s{}
+				cancel %[1]s @ -> unknown %[1]s{}
+				cancel %[1]s{shop} @ -> unknown %[1]s{shop}`, id))
+			if said := fmt.Sprint(dial(t, c.Addrs()[0]).do("CANCEL", name, fmt.Sprintf("%s{}", id))); !strings.HasPrefix(said, "ERR") {
+				t.Errorf("a node said %s", said)
+			}
+			expectStory(t, name, working, fmt.Sprintf("incr %[1]s{} @ -> won 1\ncancel %[1]s{} @ -> won 1", id))
+		})
+	}
+}

@@ -128,6 +128,7 @@ class Guard {
 
   /** @param {string} info */
   #notePrefix(info) {
+    if (!/^# Server/m.test(info)) return; // no other section tells
     this.#prefix = /^verdict_key_prefix:(.+)/m.exec(info)?.[1] ?? this.#prefix ?? "";
   }
 

@@ -1,7 +1,7 @@
 // Seats, pools, carts and the feed of a Verdict cluster, through `verdict proxy`. See docs/gateways.md.
 import { Connections, Refused, Trimmed, Unavailable, Unexecuted, keyOf, slotOfKey } from "./connection.mjs";
 import { newId } from "./id.mjs";
-import { TOO_OLD, Terms } from "./terms.mjs";
+import { TOO_OLD, Terms, forProxy } from "./terms.mjs";
 
 export { once } from "./adapter.mjs";
 export { Refused, Trimmed, Unavailable, newId };
@@ -55,6 +55,7 @@ export class Verdict {
    * @param {(string | number)[]} command @param {WriteOptions} options @returns {Promise<Outcome>}
    */
   async write(command, { id, since } = {}) {
+    id = forProxy(id);
     const deadline = this.#proxy.deadline(), write = resendable(command), hasSince = /^since$/i.test(String(write[0]));
     const key = keyOf(write), wasOpen = !this.#proxy.closed;
     let known;
@@ -82,6 +83,7 @@ export class Verdict {
    * @param {string} key @param {string} id @param {{since?: number}} options
    */
   cancel(key, id, { since = 0 } = {}) {
+    id = forProxy(id);
     return this.#settle(id, since, this.#proxy.ask("CANCEL", key, id, ...sinceOf(since)));
   }
 

@@ -5,9 +5,17 @@ import { Refused, slotOfKey } from "./connection.mjs";
 
 export const TOO_OLD = "the proxy is too old to say who won; upgrade it";
 
+/** Ends an ID in place of a prefix that is not known. Servers refuse such a word. */
+const UNLEARNED = "{}";
+
+/** Returns an ID as the client's own proxy takes it. @template {string | undefined} ID @param {ID} id */
+export function forProxy(id) {
+  return typeof id === "string" && id.endsWith(UNLEARNED) ? id.slice(0, -UNLEARNED.length) : id;
+}
+
 export class Terms {
   /** That of the keys, behind `proxy --tag`. */
-  prefix = "";
+  prefix = UNLEARNED;
   /** @type {Map<number, number>} by slot, as LOCATE has said */
   #groups = new Map();
   /** @type {Map<number | undefined, number>} by group */

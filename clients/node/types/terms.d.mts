@@ -1,3 +1,5 @@
+/** Returns an ID as the client's own proxy takes it. @template {string | undefined} ID @param {ID} id */
+export function forProxy<ID extends string | undefined>(id: ID): string | ID;
 /** @typedef {{group: number, term: number}} Term */
 export const TOO_OLD: "the proxy is too old to say who won; upgrade it";
 export class Terms {

@@ -19,6 +19,7 @@ Steps = Generator[Request | float, Any, T]  # a request is answered with its rep
 _TOO_OLD = "the proxy is too old to say who won; upgrade it"
 _PASSING_FOR_WRITES = ("NOTREADY", "REFUSED")
 _PASSING_FOR_READS = ("NOTREADY", "REFUSED", "OOM", "COPYREFUSED", "UNKNOWN")
+_UNLEARNED = "{}"  # ends an ID in place of a prefix that is not known; servers refuse such a word
 
 
 class _Unexecuted(Unavailable):
@@ -30,7 +31,7 @@ class Attempts:
         self._codec, self._pack, self._timeout = codec, codec.pack, timeout
         self._groups: dict[int, int] = {}  # by slot, as LOCATE has said
         self._terms: dict[int, int] = {}  # the latest that each group is known to have had
-        self._prefix = ""  # of the keys, behind `proxy --tag`
+        self._prefix = _UNLEARNED  # of the keys, behind `proxy --tag`
 
     def deadline(self) -> float:
         """Returns until when a call that begins now is tried."""
@@ -66,13 +67,13 @@ class Attempts:
             yield random.uniform(0, 0.1)
 
     def cancel(self, key: str, id: ID) -> Steps[Outcome]:
-        id, since = (id, 0) if isinstance(id, str) else id
-        return self._settle(id, since, self.ask(("CANCEL", key, id, *_since(since))), False)
+        given, since = _id_and_since(id)
+        return self._settle(given, since, self.ask(("CANCEL", key, given, *_since(since))), False)
 
     def write(self, command: Command, id: ID | None) -> Steps[Outcome]:
         """Resends have SINCE, so that none runs anew after a restore. A first attempt needs none, and the proxy bundles those without."""
         deadline = self.deadline()
-        given, stored = id if isinstance(id, (tuple, list)) else (id, 0)
+        given, stored = _id_and_since(id)
         key = key_of(command, self._codec)
         slot = slot_of(key)
         try:
@@ -127,6 +128,12 @@ class Attempts:
         if isinstance(result, ErrorReply):
             return Committed(id, position, None, str(result), False)
         return Committed(id, position, result, None, verdict[6] == 1)
+
+
+def _id_and_since(id: ID | None) -> tuple[Any, int]:
+    """Returns an ID as the client's own proxy takes it, and the term that was stored with it."""
+    given, since = id if isinstance(id, (tuple, list)) else (id, 0)
+    return given.removesuffix(_UNLEARNED) if isinstance(given, str) else given, since
 
 
 def _since(term: int) -> Command:

@@ -74,8 +74,11 @@ async function settlesAsCommitted(error) {
   assert.match(error, /^UNKNOWN /);
   assert.equal((await new Redis(process.argv[4]).call("CANCEL", count, error.split(" ")[1]))[0], "committed");
 }
-async function losesWatchedExec(options) {
-  await settlesAsCommitted(await losesReply(options, (r) => {
+async function losesWatchedExec(options, before = async () => {}) {
+  await settlesAsCommitted(await losesReply(options, async (r) => {
+    muted = false;
+    await before(r);
+    muted = true;
     r.watch(seat).catch(() => {});
     return r.multi().incr(count).exec();
   }));
@@ -167,6 +170,7 @@ await {
 
   "lost-watched-exec": () => losesWatchedExec({}),
   "no-ready-check": () => losesWatchedExec({ enableReadyCheck: false }),
+  "other-info": () => losesWatchedExec({ enableReadyCheck: false }, (r) => r.info("memory")),
 
   // This option resends a command that has got an error, by itself.
   async "reconnect-on-error"() {

@@ -38,7 +38,8 @@ record Attempts(Connections connections, long timeoutNanos, Terms terms) {
     }
 
     /** Sends a write under the ID, or under new ones if that is null. since is the term that was stored with the ID, or 0. */
-    CompletableFuture<Outcome> write(Command command, String id, long since, long deadline) {
+    CompletableFuture<Outcome> write(Command command, String given, long since, long deadline) {
+        String id = Terms.forProxy(given);
         byte[] key = Places.keyOf(command);
         int slot = Places.slotOf(key);
         CompletableFuture<?> located = terms.of(slot) != 0 ? completedFuture(null) : ask(new Command("LOCATE", key, "PREFIX"), deadline)
@@ -71,7 +72,8 @@ record Attempts(Connections connections, long timeoutNanos, Terms terms) {
         });
     }
 
-    CompletableFuture<Outcome> cancel(String key, String id, long since) {
+    CompletableFuture<Outcome> cancel(String key, String given, long since) {
+        String id = Terms.forProxy(given);
         return settle(id, since, new Question(new Command("CANCEL", key, id, since(since)), deadline(), true), false);
     }
 
