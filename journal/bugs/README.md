@@ -719,3 +719,7 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [up11-2. A restart during the fetch brought the guess back](up11-2-a-restart-brought-a-guess-back.md)
 - [up11-3. A node guessed too soon, and right replicas copied it](up11-3-right-replicas-copied-a-guess.md) **open**
 - [up11-4. `finalize` skipped its comparison if a node was briefly silent](up11-4-finalize-skipped-its-comparison.md)
+- [door11-1. ioredis's adapter took any `INFO` to mean that there is no tag](door11-1-any-info-meant-no-tag.md)
+- [door11-2. A package that had not reached its proxy gave a bare ID](door11-2-an-unlearned-tag-meant-none.md)
+- [door11-3. At a tagged proxy of b01ab46a, an adapter names a bare ID](door11-3-an-old-proxy-hides-its-tag.md) **open**
+- [door11-4. Two needless refusals remain](door11-4-two-needless-refusals.md) **open**
