@@ -11,6 +11,7 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"github.com/tallyhoe/verdict/clients/goredis"
+	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/syntax"
 )
 
@@ -58,6 +59,18 @@ func TestAnAdaptersWordForAWriteInDoubtNamesTheProxysTag(t *testing.T) {
 				same(t, node.do("CANCEL", key, said[1]).([]any)[0], "committed")
 			})
 		}
+	}
+}
+
+// The INFO of b01ab46a's proxy lacks the tag.
+func TestAnAdapterNamesNoBareIDAtAProxyThatHidesItsTag(t *testing.T) {
+	open := mark.OpenBug(t, "door11-3", "a bare ID")
+	t.Parallel()
+	untimed(t)
+	_, port, _ := net.SplitHostPort(startSidecar(t, startCluster(t, withoutElections), "--tag", "shop").addr)
+	argv := append(inNode(t, "testdata/adapters/ways.mjs"), port, "old-info")
+	if said := output(t, "", argv[0], argv[1:]...); strings.HasPrefix(said, "UNKNOWN") && !strings.Contains(said, "{") {
+		open.Errorf("a bare ID: %s", said)
 	}
 }
 

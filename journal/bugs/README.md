@@ -723,3 +723,4 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [door11-2. A package that had not reached its proxy gave a bare ID](door11-2-an-unlearned-tag-meant-none.md)
 - [door11-3. At a tagged proxy of b01ab46a, an adapter names a bare ID](door11-3-an-old-proxy-hides-its-tag.md) **open**
 - [door11-4. Two needless refusals remain](door11-4-two-needless-refusals.md) **open**
+- [door11-5. `ONCE id{tag}` got a plain `ERR`, though its write had committed](door11-5-once-refused-a-tagged-id-plainly.md)

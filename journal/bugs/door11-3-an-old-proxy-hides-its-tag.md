@@ -8,4 +8,4 @@
 
 **Considered, and not built.** Refusing every older server would stop adapters at untagged proxies and at nodes. Telling a tagged one by the text of a refusal of `SCANV` needs a further question in both adapters, and a test with that release.
 
-**Test.** None yet.
+**Expected to fail:** TestAnAdapterNamesNoBareIDAtAProxyThatHidesItsTag, in which a relay takes the field out of `INFO`.

@@ -16,7 +16,7 @@ const relay = createServer((near) => {
   const far = connect(port, "127.0.0.1");
   links.add(near);
   near.on("error", () => {}).on("close", () => far.resetAndDestroy()).on("data", (data) => far.write(data));
-  far.on("error", () => {}).on("data", (data) => muted || near.write(data));
+  far.on("error", () => {}).on("data", (data) => muted || near.write(way === "old-info" ? String(data).replace("verdict_key_prefix", "verdict_new_figure") : data));
 }).listen(0, "127.0.0.1");
 await event(relay, "listening");
 
@@ -171,6 +171,10 @@ await {
   "lost-watched-exec": () => losesWatchedExec({}),
   "no-ready-check": () => losesWatchedExec({ enableReadyCheck: false }),
   "other-info": () => losesWatchedExec({ enableReadyCheck: false }, (r) => r.info("memory")),
+  "old-info": async () => console.log(await losesReply({}, (r) => {
+    r.watch(seat).catch(() => {});
+    return r.multi().incr(count).exec();
+  })),
 
   // This option resends a command that has got an error, by itself.
   async "reconnect-on-error"() {

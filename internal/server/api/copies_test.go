@@ -198,6 +198,7 @@ func TestTheWordForAWriteInDoubtBehindATagLeadsToItsGroupAtANode(t *testing.T) {
 		proxy.dial().expect("REQ "+id+"{shop} INCR "+key, "[committed …")
 		proxy.dial().expect("REQ "+id+"{bar} INCR "+key, "-COPYREFUSED …")
 		node.dial().expect("REQ "+id+"{shop} INCR "+key, "-COPYREFUSED …")
+		proxy.dial().expect("ONCE "+id+"{shop} INCR "+key, "-COPYREFUSED …")
 		for _, c := range []*client{node.dial(), proxy.dial()} {
 			c.expect("CANCEL "+key+" "+id+"{shop}", "[committed …")
 			c.expect("CANCEL {shop}"+key+" "+id+"{shop}", "[committed …")

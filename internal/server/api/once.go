@@ -47,6 +47,9 @@ func (ss *session) cutOnce(args [][]byte) [][]byte {
 
 // once is given only what cutOnce has left.
 func once(_ *conn, args [][]byte) error {
+	if _, prefix := syntax.CutPrefixOfID(args[1]); prefix != nil { // it names a write that may have committed
+		return front.OfAttempt(failure("ERR this ID ends in a tag; send it with REQ, or use CANCEL"))
+	}
 	if id, err := syntax.ParseID(args[1]); err != nil || !id.Valid() {
 		return failure("ERR " + outcome.ErrBadID.Error())
 	}
