@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tallyhoe/verdict/internal/lab/local"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
@@ -222,6 +223,31 @@ func TestAClusterOfLevel11WhoseReplicasDifferUpgradesWithoutALoss(t *testing.T) 
 	o.expectSold(sold, o.Nodes()...)
 	o.expectOneState()
 	ty.advance()
+}
+
+func TestAClusterOfLevel11LeavesNoNodeToGuessWhileTheOthersAreSilent(t *testing.T) {
+	if *levelElevenRelease == "" {
+		t.Skip("it needs -level-11-release")
+	}
+	t.Parallel()
+	o := operate(t, local.Config{Nodes: 3, Groups: 1, NodeBinary: *levelElevenRelease})
+	leader, others := roles(t, o.Cluster, "{t}")
+	c, n := dial(t, leader.Addr), others[0]
+	fillUnevenly(c, o.Nodes()...)
+	sold := scanAndSell(c, "seat")
+	o.expectOneState()
+	must(t, n.Stop(bounded(t)))
+	leader.Pause()
+	others[1].Pause()
+	n.Binary = binary(t)
+	must(t, n.Start())
+	eventually(t, "it asks", func() bool { return strings.Contains(n.Tail(100), "asking the others") })
+	time.Sleep(7 * time.Second) // longer than a call waits
+	leader.Resume()
+	others[1].Resume()
+	must(t, n.WaitReady(bounded(t)))
+	same(t, strings.Contains(n.Tail(100), ambiguousWarning), false)
+	o.expectSold(sold, n)
 }
 
 // The wrong replica leads, so the two right ones stop. The steps are those of the page on troubleshooting.

@@ -25,6 +25,8 @@ Each round of fixes went to models that had not written it. Every such model fou
 
 TestThreadsThatShareTheJavaExampleGetTheirOwnReplies is now TestThreadsThatShareTheJavaClientGetTheirOwnReplies, since the example became a package.
 
+TestAnUndoOfAMarkGivesNoUnitsToALaterPool is as strict as before, by a second model's reading. But the load now refuses, so no test refunds a restored mark against a later pool.
+
 ## Left untraced
 
 - [A proxy of b01ab46a](../CHANGELOG.md#upgrading-from-b01ab46a) that still runs at level 12 refused three or four plain writes as `id-ahead`, within 2 s of a lossy recovery while `id-lead` was falling. None was applied. The new proxy refused none.

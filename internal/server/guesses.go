@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -20,16 +21,17 @@ func (s *server) servedByOthers(ctx context.Context, self cluster.NodeID, groups
 	others := slices.DeleteFunc(slices.Clone(s.cached().Nodes), func(n cluster.Node) bool { return n.ID == self })
 	s.log.Info("asking the others for groups with ambiguous entries of the earlier release", "groups", groups, "at_most", guessPatience)
 	for began := time.Now(); ; {
-		reports, _ := each(others, func(n cluster.Node) (report, error) {
+		reports, errs := each(others, func(n cluster.Node) (report, error) {
 			return callNode[report](ctx, &s.calls, askTimeout, n, "report", nil)
 		})
 		var served, guessed []cluster.GroupID
+		silent := slices.ContainsFunc(errs, func(err error) bool { return errors.Is(err, context.DeadlineExceeded) }) // it may know
 		wait := false
 		for _, g := range groups {
 			if serves, knows := holdersOf(g, reports); serves {
 				served = append(served, g)
 			} else {
-				guessed, wait = append(guessed, g), wait || knows
+				guessed, wait = append(guessed, g), wait || knows || silent
 			}
 		}
 		if !wait || time.Since(began) > guessPatience || !sleep.For(ctx, s.electionTimeout()) {

@@ -191,7 +191,7 @@ func (r *recovery) bringBack(replicas []Replica, groups map[cluster.GroupID]wal.
 	return nil
 }
 
-var errAmbiguous = errors.New("its log has an entry of level 11 that may have done something else when it was first applied")
+var errAmbiguous = errors.New("its log has an entry of level 11 whose result it could only guess")
 
 // mistrustGuesses drops the states that [Options.HeldElsewhere] names.
 func (r *recovery) mistrustGuesses() {
