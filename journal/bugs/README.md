@@ -724,3 +724,4 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [door11-3. At a tagged proxy of b01ab46a, an adapter names a bare ID](door11-3-an-old-proxy-hides-its-tag.md) **open**
 - [door11-4. Two needless refusals remain](door11-4-two-needless-refusals.md) **open**
 - [door11-5. `ONCE id{tag}` got a plain `ERR`, though its write had committed](door11-5-once-refused-a-tagged-id-plainly.md)
+- [nohup-1. A test inherited an ignored hang-up](nohup-1-a-test-inherited-an-ignored-hang-up.md)
