@@ -107,6 +107,7 @@ summarize() {
 			if ($2 ~ / met( |$)/) met++; else if (name !~ /-old$/) status = 1
 			if (why != " VOID" && match($2, / MISSED [^ ]*|VOID/)) why = $2 ~ /VOID/ ? " VOID" : substr($2, RSTART + 7, RLENGTH - 7)
 			worst("ms", 1, figure("the last at ", ""))
+			if (sub(/held: [^;]*;/, "", $2)) worst("ms", 1, figure("the last at ", ""))
 			worst("%C", -1, figure("commits ", "%"))
 			worst("%", -1, figure("; ", "% of"))
 			worst(" refused", 1, figure(" ", " unserved"))

@@ -12,20 +12,27 @@ func (a Attempt) length() time.Duration { return a.Ended - a.Sent }
 type attemptTimer struct {
 	slowest Attempt
 	sent    time.Duration
-	open    bool
+	opener  uint64 // the serial of the attempt that is being timed, or zero
 }
 
-func (t *attemptTimer) begin(at time.Duration) {
-	if !t.open {
-		t.sent, t.open = at, true
+func (t *attemptTimer) begin(at time.Duration, serial uint64) {
+	if t.opener == 0 {
+		t.sent, t.opener = at, serial
+	}
+}
+
+// noteUnsent stops timing t's attempt, which never left the client, unless another may be at a node.
+func (r *Request[T]) noteUnsent(t Ticket) {
+	if r != nil && t.serial == r.timer.opener && t.serial == r.attempt {
+		r.timer.opener = 0
 	}
 }
 
 func (t *attemptTimer) end(at time.Duration) {
-	if a := (Attempt{t.sent, at}); t.open && a.length() >= t.slowest.length() {
+	if a := (Attempt{t.sent, at}); t.opener != 0 && a.length() >= t.slowest.length() {
 		t.slowest = a
 	}
-	t.open = false
+	t.opener = 0
 }
 
 // SlowestAttempt is for [Driver.Finish]. An attempt that has had no verdict ends now.

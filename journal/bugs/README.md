@@ -725,3 +725,4 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [door11-4. Two needless refusals remain](door11-4-two-needless-refusals.md) **open**
 - [door11-5. `ONCE id{tag}` got a plain `ERR`, though its write had committed](door11-5-once-refused-a-tagged-id-plainly.md)
 - [nohup-1. A test inherited an ignored hang-up](nohup-1-a-test-inherited-an-ignored-hang-up.md)
+- [surge-4. `SlowestAttempt` timed attempts that were never sent](surge-4-unsent-attempts-were-timed.md)

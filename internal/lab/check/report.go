@@ -212,8 +212,9 @@ func (r *Report) String() string {
 	fmt.Fprintf(&b, "Porcupine searched %d of %d keys, the hottest of every slot among them. %d writes were left open.\n",
 		r.Searched, r.Keys, r.Open)
 	if s := r.Settling; s.Writes > 0 {
-		fmt.Fprintf(&b, "%d writes across an election took over two timeouts from their calls, and at most %v. None waited over %v for a verdict.\n",
-			s.Writes, s.Call.Round(time.Millisecond), s.Verdict.Round(time.Millisecond))
+		fmt.Fprintf(&b, "%d writes across an election took over two timeouts from their calls, and at most %v. "+
+			"Those that a node held then had their verdicts %v after it at most, and those that were sent later %v after that.\n",
+			s.Writes, s.Call.Round(time.Millisecond), s.Held.Round(time.Millisecond), s.After.Round(time.Millisecond))
 	}
 	if r.ClockError > 0 {
 		fmt.Fprintf(&b, "Clocks were allowed an error of %v.\n", r.ClockError.Round(time.Microsecond))

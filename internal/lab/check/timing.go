@@ -98,8 +98,12 @@ func (j *judge) prompt(r *reach) {
 			if n.held.ret <= due || blocked > due || i+1 < len(times) && times[i+1] < due+timeout || j.excused(r, n, span{elected, due}) {
 				continue
 			}
-			j.fail(Prompt, "group %d had a new leader by %s, but this was still unanswered %v later:\n%s%s", n.group,
-				history.Clock(elected), time.Duration(n.held.ret-elected), n.text, j.faultsDuring(n.span))
+			from, since := elected, "later"
+			if n.held.call > elected {
+				from, since = n.held.call, "after it was sent to a node"
+			}
+			j.fail(Prompt, "group %d had a new leader by %s, but this was still unanswered %v %s:\n%s%s", n.group,
+				history.Clock(elected), time.Duration(n.held.ret-from), since, n.text, j.faultsDuring(n.span))
 			break
 		}
 	}
@@ -108,14 +112,19 @@ func (j *judge) prompt(r *reach) {
 // Settling describes the writes that were open at an election, and whose calls took more than two election timeouts.
 // It includes those that [Prompt] excuses.
 type Settling struct {
-	Writes  int           `json:"writes"`
-	Verdict time.Duration `json:"verdict_ns"` // the longest wait for one, from the election or from sending if that was later
-	Call    time.Duration `json:"call_ns"`    // the longest
+	Writes int           `json:"writes"`
+	Held   time.Duration `json:"held_ns"`  // the longest wait for a verdict, from the election, of those that a node had then
+	After  time.Duration `json:"after_ns"` // and from sending, of those that were sent after it
+	Call   time.Duration `json:"call_ns"`  // the longest, of them all
 }
 
 func (s *Settling) add(n noted, elected int64) {
 	s.Writes++
-	s.Verdict = max(s.Verdict, time.Duration(n.held.ret-max(elected, n.held.call)))
+	if n.held.call < elected {
+		s.Held = max(s.Held, time.Duration(n.held.ret-elected))
+	} else {
+		s.After = max(s.After, time.Duration(n.held.ret-n.held.call))
+	}
 	s.Call = max(s.Call, time.Duration(n.ret-n.call))
 }
 

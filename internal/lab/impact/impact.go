@@ -193,7 +193,7 @@ func (s *Sale) judgeOverload(row *Row) {
 	}
 	again := s.usualAgain(f.End, row.UsualMax)
 	row.Note += fmt.Sprintf("; after elections, %v; usual again after %.2f s", f.Failover, again.Seconds())
-	row.Require("verdict", f.Failover.Across > 0 && f.Failover.Late == 0)
+	row.Require("verdict", f.Failover.Across > 0 && f.Failover.Late() == 0)
 	row.Require("caught", 5*f.Failover.Committed >= 4*f.Failover.Caught)
 	row.Require("usual-again", again <= time.Second)
 }

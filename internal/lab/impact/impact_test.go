@@ -179,3 +179,19 @@ func TestWhatASurgeMayRefuse(t *testing.T) {
 		}
 	}
 }
+
+func TestAFailoverHasThreeTimes(t *testing.T) {
+	write := func(from, until, took time.Duration, committed bool) load.Write {
+		return load.Write{Due: at(0), Took: took, Committed: committed, Held: history.Part{From: from, Until: until}}
+	}
+	got := JudgeFailover([]load.Write{
+		write(0, 501*ms, 600*ms, true),      // a node had it
+		write(200*ms, 650*ms, 650*ms, true), // it was sent after the election
+		write(10*ms, 50*ms, 900*ms, true),   // it had its verdict before, and waited in the client
+		write(0, 0, 2*time.Second, false),   // it was never sent
+	}, at(60*ms), Elections{0: {at(100 * ms)}}, 400*ms)
+	want := Failover{Caught: 4, Committed: 3, Across: 4, Held: Verdicts{1, 1, 401}, After: Verdicts{1, 1, 450}, Settled: 900, Unsettled: 1, Answered: 1900}
+	if *got != want {
+		t.Errorf("got %v, want %v", got, &want)
+	}
+}
