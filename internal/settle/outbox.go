@@ -15,7 +15,7 @@ import (
 // A request that waits stays with its [Group], unsent. The queue has only its ticket.
 //
 // Invariants:
-//  1. outstanding is the sum of what the groups have posted, and waiting that of their requests in the queue.
+//  1. outstanding is the sum of what the groups and their shortcuts have posted, and waiting that of their requests in the queue.
 //  2. Nothing is refused unless the client is impatient, and its judge has found an overload.
 //     The door is then shut while half a window waits, or a whole one for a group with nothing waiting. What goes first is never refused.
 type Outbox struct {
@@ -187,7 +187,9 @@ func (o *Outbox) post(now Time, p posting) (ready bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.count(p.change)
-	o.window.timeout, o.impatient = p.timeout, p.impatient
+	if p.timeout != 0 { // a [Shortcut] has neither
+		o.window.timeout, o.impatient = p.timeout, p.impatient
+	}
 	if p.served > 0 || p.shed {
 		if p.served > 0 {
 			o.window.overloaded = o.overloaded(now)

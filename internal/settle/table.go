@@ -38,14 +38,22 @@ func (t *table[T]) get() *Request[T] {
 	return r
 }
 
+// add puts r last, unless it has been adopted and others have started since.
 func (t *table[T]) add(r *Request[T]) {
 	r.prev = t.last
+	for r.prev != nil && r.prev.Started > r.Started {
+		r.prev, r.next = r.prev.prev, r.prev
+	}
 	if r.prev == nil {
 		t.first = r
 	} else {
 		r.prev.next = r
 	}
-	t.last = r
+	if r.next == nil {
+		t.last = r
+	} else {
+		r.next.prev = r
+	}
 	t.len++
 	t.calls += 1 + r.Joined
 }

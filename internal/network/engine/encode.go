@@ -18,7 +18,9 @@ func appendPing(dst []byte) []byte { return appendCommand(dst, "PING") }
 // With them, no other group can answer for this one, should its keys ever be divided.
 type groupName []byte
 
-func nameOf(g cluster.GroupID) groupName { return appendTerm(nil, "GROUP", uint64(g)) }
+func nameOf(g cluster.GroupID) groupName { return appendName(nil, g) }
+
+func appendName(dst []byte, g cluster.GroupID) []byte { return appendTerm(dst, "GROUP", uint64(g)) }
 
 func (g groupName) words() int { return min(len(g), 2) }
 

@@ -5,6 +5,7 @@ import (
 	"unsafe"
 
 	"github.com/tallyhoe/verdict/internal/network/resp"
+	"github.com/tallyhoe/verdict/internal/sys/prefetch"
 )
 
 // strideLength is how many replies are looked at before the first of them is handled.
@@ -54,7 +55,13 @@ func (st *frameBatch) fill(first resp.Reply, s *socket, awaited *tagTable) []fra
 		}
 	}
 	for i := 1; i < len(frames); i++ {
-		if x := awaited.find(frames[i].tag); x != nil && x.request != 0 {
+		switch x := awaited.find(frames[i].tag); {
+		case x == nil:
+		case x.direct != nil:
+			prefetch.At(x.direct).Own(unsafe.Offsetof(x.direct.id))
+			x.shortcut.Own(unsafe.Sizeof(shortcut{}))
+			x.caller.Share(callerHead)
+		case x.request != 0:
 			x.request.Own(unsafe.Sizeof(Request{}))
 			x.caller.Share(callerHead)
 		}

@@ -31,7 +31,7 @@ func (c *Client) SubmitSettling(ctx context.Context, slot int, now settle.Time, 
 func (g *group) mustWait() bool {
 	switch {
 	case g.logic.OverfullOfSettling() || g.client.overfull():
-		return !isInside((*group).unlock)
+		return !isInside((*group).unlock) && !isInside((*receiver).finishDirect)
 	case g.waiters > 0 || g.logic.FullOfSettling():
 		return !isInside(callBack)
 	}

@@ -93,7 +93,7 @@ func (t *tagTable) remove(tag int64) {
 		return
 	}
 	x := t.at(tag)
-	x.group, x.question = nil, nil
+	x.group, x.question, x.direct = nil, nil, nil
 	t.unanswered--
 	for t.cleared < t.added && t.at(t.cleared+1).group == nil {
 		t.cleared++
