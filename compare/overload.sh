@@ -5,10 +5,12 @@
 #   compare/overload.sh VERDICT [RUNS [PATTERN]]
 #
 # PATTERN chooses cases by name, and "main" stands for those that a release must meet. With 0 runs they are listed.
+# The cases "limit-" hold a cluster to its promises at its limits, in surges of 30 s. "short-" has a few of those, for four cores and four minutes.
 # It is meant for 32 cores. Cases run side by side, each on cores of its own. Variables:
 #   NODE_CORES  that all nodes share under overload (4)
-#   BASELINE    an earlier verdict; the capacity is the higher of the two builds' closed loops, and it runs each sale too, as NAME-old
-#   FLAGS       further flags for 'verdict bench faults' (--record, which checks each history)
+#   BASELINE    an earlier verdict; the capacity is the higher of the two builds' loops, and it runs each sale too, as NAME-old
+#   CAPACITIES  a file that keeps them, so that later runs and other builds get the same load. What it lacks is measured
+#   FLAGS       further flags for 'verdict bench faults' (--record, which checks each history; none for the short cases)
 set -uo pipefail
 verdict=$1 runs=${2:-10} pattern=${3:-.}
 [[ $pattern == main ]] && pattern='^(surge-.*|busy.*-[0-9]*c-.*|busy-syncs|busy-zones|backlog-20000|woken-30000|pending-.*)$'
@@ -22,8 +24,10 @@ trap 'rm -r "$work"' EXIT
 # Cores for a case, with its clients. One with large values takes all, since it needs the disk to itself.
 few=$((node_cores * 5 / 2)) many=$((node_cores * 4)) all=${#cores[@]}
 
-# cases prints a line for each: its name, its cores, its kind, and the setting whose capacity its load is a multiple of.
+# cases prints a line for each: its name, its cores, its kind, the setting whose capacity its load is a multiple of,
+# and the word "open" if that is the capacity of an open loop.
 cases() {
+	limit_cases
 	for clients in 4 200 470; do
 		local small="$shared --clients $clients"
 		local large="$small --value-size 16384 --keys 5000"
@@ -64,6 +68,38 @@ cases() {
 	done
 }
 
+# The nodes are small, so that the generator keeps up with thousands of clients.
+limit_cases() {
+	local hot=--bench-flag=--workload=hot-group clients place setting times fault kind
+	for clients in 4 470 2000 6000; do
+		for place in '' -hot -link; do
+			setting="--node-cores $(((node_cores + 1) / 2)) --clients $clients"
+			[[ $place == -hot ]] && setting+=" $hot"
+			[[ $place == -link ]] && setting+=" --client-link 50 --keys 10000"
+			for times in 3 10; do
+				for fault in '' -kill -freeze; do
+					echo "limit-${times}C$fault-${clients}c$place|$many|surge$fault --overload $times|$setting|open"
+				done
+			done
+			[[ $clients == 6000 || $place ]] && continue
+			for kind in busy busy-{kill,pause,jitter}; do
+				echo "limit-$kind-${clients}c|$many|$kind --busy 0.8|$setting|open"
+			done
+		done
+	done
+	setting='--node-cores 1 --clients'
+	cat <<-END
+		short-3C-4c|4|surge=8s --overload 3|$setting 4|open
+		short-10C-470c|4|surge=8s --overload 10|$setting 470|open
+		short-3C-470c-hot|4|surge=8s --overload 3|$setting 470 $hot|open
+		short-3C-200c-link|4|surge=8s --overload 3|$setting 200 --client-link 20 --keys 4000|open
+		short-3C-2000c|4|surge=8s --overload 3|$setting 2000|open
+		short-3C-kill-470c|4|surge-kill=5s --overload 3|$setting 470|open
+		short-3C-freeze-470c|4|surge-freeze=5s --overload 3|$setting 470|open
+		short-busy-kill-470c|4|busy-kill --busy 0.8|$setting 470|open
+	END
+}
+
 # side_by_side JOBS runs each line of that file, "name|cores|build|arguments", and prints "name|its row".
 side_by_side() {
 	local width slot
@@ -99,7 +135,7 @@ summarize() {
 		}
 		function worst(unit, sign, n) { if (n != "" && (!(unit in w) || sign * n > sign * w[unit])) w[unit] = n }
 		function shown(unit) { return unit in w ? " " w[unit] unit : "" }
-		function flush() { if (runs) print name, met "/" runs shown("ms") shown("%C") shown("%") shown(" refused") shown(" late") why }
+		function flush() { if (runs) print name, met "/" runs shown("ms") shown("%C") shown("%") shown(" refused") shown(" late") shown(" unknown") shown(" confirms") shown(" deposed") shown("ms-to-usual") why }
 		BEGIN { print "Runs that met; the last verdict after an election, what was served, caught writes that commit:" }
 		$1 != name { flush(); name = $1; met = runs = 0; why = ""; split("", w) }
 		{
@@ -108,7 +144,11 @@ summarize() {
 			if (why != " VOID" && match($2, / MISSED [^ ]*|VOID/)) why = $2 ~ /VOID/ ? " VOID" : substr($2, RSTART + 7, RLENGTH - 7)
 			worst("ms", 1, figure("the last at ", ""))
 			if (sub(/held: [^;]*;/, "", $2)) worst("ms", 1, figure("the last at ", ""))
-			worst("%C", -1, figure("commits ", "%"))
+			worst("%C", -1, figure("(commits|serves) ", "%"))
+			worst(" unknown", 1, figure("; ", " unknown"))
+			worst(" deposed", 1, figure("; ", " deposed"))
+			worst("ms-to-usual", 1, figure("usual after ", " ms"))
+			if (match($2, /[0-9]+ of [0-9]+ confirms/)) worst(" confirms", 1, substr($2, RSTART) + 0)
 			worst("%", -1, figure("; ", "% of"))
 			worst(" refused", 1, figure(" ", " unserved"))
 			worst(" late", 1, figure(" ", " were late"))
@@ -119,18 +159,29 @@ summarize() {
 cases | awk -F'|' -v pattern="$pattern" '$1 ~ pattern' >"$work/cases"
 ((runs > 0)) || { cut -d'|' -f1 "$work/cases"; exit; }
 
-while read -r setting; do
-	for build in "$verdict" ${BASELINE:+"$BASELINE"}; do
+capacities=${CAPACITIES:-$work/capacities}
+touch "$capacities"
+# capacity_of LOOP SETTING prints the highest that is known.
+capacity_of() {
+	awk -F'|' -v name="$1 $2" '$1 == name' "$capacities" | grep -o '[0-9,]* ops/s' | tr -dc '0-9\n' | sort -n | tail -1
+}
+
+while IFS='|' read -r _ width _ setting loop; do
+	[[ $setting && ! $(capacity_of "${loop:-closed}" "$setting") ]] || continue
+	if [[ ! $loop ]]; then
 		[[ $setting == --node-cores* && $setting != *--value-size* ]] && width=$many || width=$all
-		echo "$setting|$width|$build|closed=2s $setting"
+	fi
+	for build in "$verdict" ${BASELINE:+"$BASELINE"}; do
+		echo "${loop:-closed} $setting|$width|$build|${loop:-closed}=2s ${loop:+--warmup 4s} $setting"
 	done
-done < <(cut -d'|' -f4 "$work/cases" | sort -u | grep .) >"$work/loops"
-side_by_side "$work/loops" | tee "$work/capacities"
+done <"$work/cases" | sort -u >"$work/loops"
+side_by_side "$work/loops" | tee -a "$capacities"
 
 for ((run = 0; run < runs; run++)); do
-	while IFS='|' read -r name width kind setting; do
-		capacity=$(awk -F'|' -v setting="$setting" '$1 == setting' "$work/capacities" | grep -o '[0-9,]* ops/s' | tr -dc '0-9\n' | sort -n | tail -1)
-		words="$kind $setting --capacity ${capacity:-0} ${FLAGS---record}"
+	while IFS='|' read -r name width kind setting loop; do
+		capacity=$(capacity_of "${loop:-closed}" "$setting")
+		[[ $name == short-* ]] && record='' || record=--record
+		words="$kind $setting --capacity ${capacity:-0} ${FLAGS-$record}"
 		echo "$name|$width|$verdict|$words"
 		[[ ${BASELINE:-} && $setting ]] && echo "$name-old|$width|$BASELINE|$words"
 	done <"$work/cases"

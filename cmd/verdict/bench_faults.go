@@ -39,7 +39,7 @@ and root or user namespaces. The kinds, with their default lengths:
 ` + faultbench.Help() + `
 The names all-loss (kill to second), all-slow (delay to throttle, and seat-maps),
 all-catch-up (return to moves), all-busy, all-overload and all (everything but
-capacity and closed) stand for several.`,
+capacity, closed and open) stand for several.`,
 		Example: `  verdict bench faults freeze --count 2
   verdict bench faults capacity all return=15s --keys 2000000 --count 20 --out faults.json
   verdict bench faults all-slow --capacity 800000 --server /tmp/old --generator /tmp/old

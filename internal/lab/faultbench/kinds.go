@@ -55,6 +55,7 @@ const (
 var scenarios = []*scenario{
 	{name: "capacity", length: 5 * time.Second, measure: findCapacity, byName: true, help: "the best rate with everything served; later kinds run at half of it"},
 	{name: "closed", length: 5 * time.Second, measure: findClosedRate, byName: true, help: "the rate of a closed loop, which becomes the capacity if it is higher"},
+	{name: "open", length: 5 * time.Second, measure: findOpenRate, byName: true, help: "the most that is served in an open loop, whatever is refused; it raises the capacity too"},
 
 	{name: "kill", class: impact.Loss, length: lossLength, inject: hold(history.Down, kill), help: "SIGKILL"},
 	{name: "freeze", class: impact.Loss, length: lossLength, inject: hold(history.Paused, freeze), help: "SIGSTOP; its kernel still acknowledges packets"},
@@ -98,6 +99,9 @@ var scenarios = []*scenario{
 	overload("overload", "", nil, "a surge to --overload times capacity; refusals are not retried"),
 	overload("overload-kill", history.Down, kill, "the same, and a leader is killed two fifths of the way through"),
 	overload("overload-freeze", history.Paused, freeze, "or frozen"),
+	surge("surge", "", nil, "overload, judged by whether the cluster stays truthful and recovers; these three are in no set"),
+	surge("surge-kill", history.Down, kill, "the same with a kill"),
+	surge("surge-freeze", history.Paused, freeze, "with a freeze"),
 	{name: "backlog", length: 2500 * time.Millisecond, measure: measureBacklog, loopback: true, help: "writes gather during a cold start; timed from the election"},
 	{name: "woken", length: 3 * time.Second, measure: measureWoken, loopback: true, byName: true, help: "they gather at a frozen node, which wakes as another is killed; it is in no set"},
 	storm("storm", true, "one group at 80% of capacity, a slow failover, and gateways that resend"),

@@ -15,7 +15,7 @@ import (
 )
 
 // afterSurge is how long a sale goes on after its surge.
-const afterSurge = 3 * time.Second
+var afterSurge = map[impact.Class]time.Duration{impact.Overload: 3 * time.Second, impact.Limit: 5 * time.Second}
 
 // measureOverload runs a sale with one surge. If the kind has a harm, that is done to the hottest
 // group's leader two fifths of the way through the surge, and lasts to the end.
@@ -41,7 +41,7 @@ func measureOverload(ctx context.Context, cfg *Config, k Kind) (*impact.Row, err
 			sleep.For(ctx, cfg.Usual+k.length*2/5)
 			injected, err = t.injectForGood(&f)
 		}
-		sleep.For(ctx, cfg.Usual+k.length+afterSurge-time.Since(began))
+		sleep.For(ctx, cfg.Usual+k.length+afterSurge[k.class]-time.Since(began))
 		return err
 	})
 	if result == nil {
@@ -50,6 +50,8 @@ func measureOverload(ctx context.Context, cfg *Config, k Kind) (*impact.Row, err
 	f.Start = result.Start.Add(cfg.Usual)
 	f.End = f.Start.Add(k.length)
 	elections, count, err := electionsSince(t.cluster.Nodes(), f.Start)
+	logged, _ := readElections(t.cluster.Nodes()) // err tells
+	f.Deposed = deposedSince(logged, f.Start, f.Node, injected)
 	writes, unread := load.ReadWriteLog(writesPath)
 	void, f.Elections = errors.Join(void, err, unread), count
 	f.Surge = impact.JudgeSurge(writes, f.Start, f.End)
@@ -94,4 +96,11 @@ func overload(name string, kind history.FaultKind, do harm, help string) *scenar
 		name: name, class: impact.Overload, length: 5 * time.Second, help: help,
 		measure: measureOverload, harm: do, harmKind: kind,
 	}
+}
+
+// surge is overload, for longer and with the targets of [impact.Limit].
+func surge(name string, kind history.FaultKind, do harm, help string) *scenario {
+	s := overload(name, kind, do, help)
+	s.class, s.length, s.byName = impact.Limit, 30*time.Second, true
+	return s
 }

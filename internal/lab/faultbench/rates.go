@@ -58,7 +58,7 @@ func tryRate(ctx context.Context, cfg *Config, k Kind, rate float64) (*load.Resu
 	return result, err
 }
 
-var errNoCapacity = errors.New("give --capacity, or put the kind closed or capacity first")
+var errNoCapacity = errors.New("give --capacity, or put the kind closed, open or capacity first")
 
 // closedInFlight is how many operations the closed loop keeps open.
 const closedInFlight = 20_000
@@ -83,6 +83,31 @@ func findClosedRate(ctx context.Context, cfg *Config, k Kind) (*impact.Row, erro
 		Count: 1, UsualP99: impact.Quantile(&result.Total, 0.99), UsualMax: impact.Quantile(&result.Total, 1),
 		Note: load.Commas(result.OpsPerSecond) + " ops/s",
 	}, nil
+}
+
+// findOpenRate offers three times as much as has been served, until a third of that is not, and raises the capacity to the most.
+// A milder overload would be served less, since its packets and batches are smaller.
+func findOpenRate(ctx context.Context, cfg *Config, k Kind) (*impact.Row, error) {
+	row := new(impact.Row)
+	for rate := 3 * cmp.Or(cfg.Capacity, DefaultRate); ; rate = 3 * cfg.Capacity {
+		t, err := startTrial(ctx, cfg, k)
+		if err != nil {
+			return nil, err
+		}
+		result, err := t.sell(rate, []string{fmt.Sprint("--workers=", cfg.surgeWorkers(rate))}, func() error {
+			sleep.For(ctx, k.length)
+			return ctx.Err()
+		})
+		t.close()
+		if err != nil {
+			return nil, err
+		}
+		cfg.Capacity, row.Count = max(cfg.Capacity, math.Round(result.OpsPerSecond)), row.Count+1
+		if 3*result.OpsPerSecond < 2*rate {
+			row.Note = load.Commas(cfg.Capacity) + " ops/s"
+			return row, nil
+		}
+	}
 }
 
 func measureIdle(ctx context.Context, cfg *Config, k Kind) (*impact.Row, error) {

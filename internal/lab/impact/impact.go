@@ -27,6 +27,7 @@ const (
 	Slow     Class = "slow"     // from 1 s on, each second's p99 is at most twice the usual; nothing takes over 250 ms
 	CatchUp  Class = "catch-up" // each second's p99 is at most twice the usual; caught up in 10 s a GB, or in 10 s if that is longer
 	Overload Class = "overload" // 90% of capacity commits, with every confirm; each write that is sent has a verdict within two election timeouts
+	Limit    Class = "limit"    // see judgeLimit
 	Quiet    Class = "quiet"    // at most one election a minute for each 100 groups
 )
 
@@ -41,6 +42,7 @@ type Fault struct {
 	CaughtUp  time.Time `json:"caught_up,omitzero"` // when a restarted node was ready, or the moves were done
 	Settled   time.Time `json:"settled,omitzero"`   // when leaders had stopped moving back
 	Elections int       `json:"elections"`          // new terms from Start until Settled, handovers included
+	Deposed   int       `json:"deposed,omitempty"`  // leaders that were replaced in a surge or after it, though they were well
 
 	Surge    *Surge    `json:"surge,omitempty"`    // if it was one, and each write is known
 	Failover *Failover `json:"failover,omitempty"` // if Node failed in a surge
@@ -146,6 +148,8 @@ func (s *Sale) judge(class Class, row *Row) {
 		row.Require("catch-up", row.CatchUp <= 10*max(1, gigabytes))
 	case Overload:
 		s.judgeOverload(row)
+	case Limit:
+		s.judgeLimit(row)
 	case Quiet:
 		var length time.Duration
 		for _, f := range row.Faults {
@@ -153,7 +157,7 @@ func (s *Sale) judge(class Class, row *Row) {
 		}
 		row.RequireFewElections(s.Groups, length)
 	}
-	if class != Overload {
+	if class != Overload && class != Limit {
 		unserved := Unserved(s.result)
 		row.Require("unserved", unserved == 0)
 		if unserved > 0 {

@@ -3,6 +3,7 @@ package impact
 import (
 	"encoding/json"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -193,5 +194,28 @@ func TestAFailoverHasThreeTimes(t *testing.T) {
 	want := Failover{Caught: 4, Committed: 3, Across: 4, Held: Verdicts{1, 1, 401}, After: Verdicts{1, 1, 450}, Settled: 900, Unsettled: 1, Answered: 1900}
 	if *got != want {
 		t.Errorf("got %v, want %v", got, &want)
+	}
+}
+
+func TestWhatMustHoldAtTheLimits(t *testing.T) {
+	for missed, spoil := range map[string]func(*load.Result, *Fault){
+		"":            func(r *load.Result, _ *Fault) { reads(14900*ms, 10, time.Second)(r) },
+		"usual-again": func(r *load.Result, _ *Fault) { reads(15100*ms, 10, time.Second)(r) },
+		"unknown":     func(r *load.Result, _ *Fault) { r.Total.Unanswered++ },
+		"served":      func(r *load.Result, _ *Fault) { r.Timeline[110].WritesDone = 0 },
+		"confirms":    func(_ *load.Result, f *Fault) { f.Surge.EndsRefused++ },
+		"deposed":     func(_ *load.Result, f *Fault) { f.Deposed++ },
+		"generator":   func(_ *load.Result, f *Fault) { f.Surge.SendDelay = 201 },
+		"verdict":     func(_ *load.Result, f *Fault) { f.Failover = &Failover{Across: 1, Held: Verdicts{Late: 1}} },
+	} {
+		result, faults := steady(), []Fault{{Start: at(10 * time.Second), End: at(13 * time.Second), Surge: new(Surge)}}
+		spoil(result, &faults[0])
+		sale, err := NewSale(result, faults, Setup{ElectionTimeout: 200 * ms, Capacity: 1240})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if row := sale.Measure(Limit, faults); strings.Join(row.Missed, ",") != missed {
+			t.Errorf("missed %v, want %q: %s", row.Missed, missed, row.Note)
+		}
 	}
 }
