@@ -17,12 +17,14 @@ import (
 )
 
 // startWithHome returns a client of one group, whose home is the third node and whose calls skip the group.
-func startWithHome(t *testing.T, timeout time.Duration) (*fakeCluster, *client.Client) {
+func startWithHome(t *testing.T, electionTimeout, timeout time.Duration) (*fakeCluster, *client.Client) {
 	f := startFake(3, 1)
 	t.Cleanup(f.stop)
 	f.editMap(func(m *cluster.Map) {
 		m.Nodes = append([]cluster.Node(nil), m.Nodes...)
 		m.Nodes[2].Zone, m.Level = "c", cluster.NewestLevel
+		m.Settings = cluster.DefaultSettings()
+		m.Settings.ElectionTimeout = electionTimeout
 	})
 	c, err := client.Dial(ctx, f.addrs, client.Options{Zone: "c", Routing: client.ToHomes, Patient: true, Timeout: timeout})
 	if err != nil {
@@ -58,7 +60,7 @@ func holdReplies(t *testing.T, f *fakeCluster) chan *request.Request {
 
 func TestDirectCallsHaveTheUsualAnswers(t *testing.T) {
 	t.Parallel()
-	_, c := startWithHome(t, time.Minute)
+	_, c := startWithHome(t, time.Hour, time.Minute) // so nothing is sent twice
 	for _, size := range []int{1, 500, 100 << 10} {
 		value := strings.Repeat("v", size)
 		if o := c.Set(ctx, "{t}a", value, time.Hour); !o.Won() || o.Attempts == 0 || o.Position.Term != 2 {
@@ -85,7 +87,7 @@ func TestDirectCallsHaveTheUsualAnswers(t *testing.T) {
 func TestADirectCallWithoutAnAnswerEnds(t *testing.T) {
 	t.Parallel()
 	for want, timeout := range map[error]time.Duration{client.ErrTimeout: time.Second, context.Canceled: time.Hour, client.ErrClosed: time.Hour} {
-		f, c := startWithHome(t, timeout)
+		f, c := startWithHome(t, 200*time.Millisecond, timeout)
 		held := holdReplies(t, f)
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
@@ -108,7 +110,7 @@ func TestADirectCallWithoutAnAnswerEnds(t *testing.T) {
 func TestDirectWritesTakeEffectOnceThroughElectionsAndTheLossOfTheirHome(t *testing.T) {
 	t.Parallel()
 	const callers, each = 8, 600
-	f, c := startWithHome(t, time.Minute)
+	f, c := startWithHome(t, 200*time.Millisecond, time.Minute)
 	var wg sync.WaitGroup
 	for i := range callers {
 		wg.Go(func() {
