@@ -3,55 +3,51 @@ package heap
 import (
 	"bytes"
 	"reflect"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-const (
-	hugePage = 2 << 20
+// inHeap is any object of the heap. The runtime keeps its heap together, and apart from other mappings.
+var inHeap = make(chan struct{})
 
-	// hugeAtOnce is how many huge pages are made in one pass. Whoever touches one while it is copied waits for that.
-	hugeAtOnce = 64
-)
-
-// hugePages moves the full parts of the heap to huge pages. Thousands of connections or calls lie on more small
-// pages than a processor keeps addresses for, and in a virtual machine each look-up costs several cache misses.
-//
-// Only a range that is nearly all in memory is moved, and the kernel gets no lasting advice. So the process
-// grows by a seventh of its heap at most, and what the runtime gives back stays given back.
-type hugePages struct {
-	tried map[uintptr]bool // since they were last found not to be full
+// fullRanges returns the heap's ranges of a huge page each that are nearly all in memory.
+func fullRanges() (full []uintptr) {
+	mapped := func(at uintptr) bool {
+		var room [hugePage / pageSize]byte
+		_, _, errno := unix.Syscall(unix.SYS_MINCORE, at, hugePage, uintptr(unsafe.Pointer(&room)))
+		pages := room[:hugePage/unix.Getpagesize()]
+		if errno == 0 && bytes.Count(pages, []byte{0}) <= len(pages)/8 {
+			full = append(full, at)
+		}
+		return errno == 0
+	}
+	start := reflect.ValueOf(inHeap).Pointer() &^ (hugePage - 1)
+	for at := start; mapped(at); at += hugePage {
+	}
+	for at := start - hugePage; mapped(at); at -= hugePage {
+	}
+	return full
 }
 
-// extend makes one pass. It does nothing before Linux 6.1.
-func (h *hugePages) extend() {
-	if h.tried == nil {
-		h.tried = map[uintptr]bool{}
-	}
-	inHeap := reflect.ValueOf(h.tried).Pointer() &^ (hugePage - 1)
-	left := hugeAtOnce
-	for at := inHeap; left > 0 && h.visit(at, &left); at += hugePage {
-	}
-	for at := inHeap - hugePage; left > 0 && h.visit(at, &left); at -= hugePage {
-	}
+// collapse copies a range to a huge page, and returns for how long that kept others out of it. It does nothing before Linux 6.1.
+func collapse(at uintptr) time.Duration {
+	warmHugePage()
+	began := time.Now()
+	_, _, _ = unix.Syscall(unix.SYS_MADVISE, at, hugePage, unix.MADV_COLLAPSE) // small pages will do
+	return time.Since(began)
 }
 
-// visit reports whether the range at an address is mapped. The runtime keeps its heap together, and apart from other mappings.
-func (h *hugePages) visit(at uintptr, left *int) bool {
-	var room [hugePage / pageSize]byte
-	_, _, errno := unix.Syscall(unix.SYS_MINCORE, at, hugePage, uintptr(unsafe.Pointer(&room)))
-	pages := room[:hugePage/unix.Getpagesize()]
-	absent := bytes.Count(pages, []byte{0})
-	switch {
-	case errno != 0:
-		return false
-	case absent > len(pages)/8:
-		delete(h.tried, at)
-	case !h.tried[at]:
-		h.tried[at] = true
-		*left--
-		_, _, _ = unix.Syscall(unix.SYS_MADVISE, at, hugePage, unix.MADV_COLLAPSE) // small pages will do
+// warmHugePage uses a huge page and frees it, so that the kernel will probably hand out that one next.
+// A virtual machine's host takes 5 to 12 ms to back a page that has long been free, and here nobody waits for that.
+func warmHugePage() {
+	mapping, err := unix.Mmap(-1, 0, 2*hugePage, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
+	if err != nil {
+		return
 	}
-	return true
+	page := mapping[-uintptr(unsafe.Pointer(&mapping[0]))%hugePage:][:hugePage]
+	_ = unix.Madvise(page, unix.MADV_HUGEPAGE)
+	_ = unix.Madvise(page, unix.MADV_POPULATE_WRITE)
+	_ = unix.Munmap(mapping)
 }

@@ -2,6 +2,8 @@
 
 package heap
 
-type hugePages struct{}
+import "time"
 
-func (*hugePages) extend() {}
+func fullRanges() []uintptr { return nil }
+
+func collapse(uintptr) time.Duration { return 0 }
