@@ -36,7 +36,7 @@ func TestAnAdoptedRequestFaresAsOneThatTheGroupHasSent(t *testing.T) {
 		"an overload":    func(s *story, t Ticket) { s.Shed(s.now, t) },
 		"a refusal":      func(s *story, t Ticket) { s.Answer(s.now, t, noLeader, 0) },
 		"an election":    func(s *story, _ Ticket) { s.Leader(s.now, 2, 4, 2) },
-		"a frozen home":  func(s *story, _ Ticket) { s.frozen[3] = true },
+		"a frozen home":  func(s *story, _ Ticket) { s.wait(PollInterval); s.frozen[3] = true }, // a story's monitor sees no direct request
 		"a caller's end": func(s *story, t Ticket) { s.Abandon(s.now, t) },
 	}
 	for name, event := range events {
