@@ -33,6 +33,18 @@ func (p *Pipeline) pushClients() {
 	}
 }
 
+// pushCrowd tells such a client how many tagged connections the node has, rounded up to a power of two. See [flow.Turn].
+func (p *Pipeline) pushCrowd() {
+	var crowd int64
+	if n := p.env.Tagged.Load(); n >= flow.LeastCrowd {
+		crowd = 1 << bits.Len64(uint64(n-1))
+	}
+	if p.intake.clientKeeps && p.tagged && crowd != p.toldCrowd {
+		p.toldCrowd = crowd
+		p.Account.add(p.Out.extend(appendPush(p.buffer(), "crowd", crowd)))
+	}
+}
+
 // RepliesDue returns when the output is to be written. It waits for the node's gap, but only
 // for the sake of further replies, and only if it is a few ordinary ones. See [flow.Gap].
 func (p *Pipeline) RepliesDue() time.Duration {

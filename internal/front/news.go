@@ -30,6 +30,7 @@ func (p *Pipeline) BeginTags(knownMap uint64) {
 	told.Avoided = nil
 	told.Version = cmp.Or(knownMap, told.Version) // so is a change since the client's own map
 	p.tagged, p.told = true, &told
+	p.pushCrowd()
 	p.ClusterMap()
 }
 

@@ -47,6 +47,7 @@ type Pipeline struct {
 	told        *cluster.Map // as of the last push
 	toldBusy    bool         // likewise
 	toldClients int64
+	toldCrowd   int64
 	toldGap     time.Duration
 
 	calls       int // each read in a bundle counts
@@ -151,6 +152,7 @@ func (p *Pipeline) collectUntil(full int64) {
 		p.pushGrant()
 		p.pushBusy()
 		p.pushClients()
+		p.pushCrowd()
 	}
 	for len(p.uncollected) > 0 && p.Out.appended < full {
 		calls := p.uncollected

@@ -27,6 +27,7 @@ type Shared struct {
 	Channels Channels
 
 	Blocked atomic.Int64 // connections with a call that blocks
+	Tagged  atomic.Int64 // connections with tags, as the driver counts them
 
 	Stopping   atomic.Bool
 	Dismissing atomic.Bool // half the time for stopping is gone, so no more calls are run

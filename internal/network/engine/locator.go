@@ -14,10 +14,10 @@ import (
 const signOfLife = 10 * time.Millisecond
 
 // seemsAlive reports whether the client need not ask n for a sign of life. One that has come since any node last
-// failed holds for an election timeout: each search would otherwise keep a LOCATE going to every node, just when they are busiest.
+// failed holds for an election timeout and a turn: each search would otherwise keep a LOCATE going to every node, just when they are busiest.
 func (n *node) seemsAlive(now settle.Time) bool {
 	heard, failed := settle.Time(max(n.heard.Load(), n.pushed.Load())), settle.Time(n.client.nodeFailed.Load())
-	return heard > min(now, max(failed, now-n.client.electionTimeout()))-signOfLife
+	return heard > min(now, max(failed, now-n.client.electionTimeout()-n.client.turn()))-signOfLife
 }
 
 // A location is a node's word on who leads a group.

@@ -57,7 +57,7 @@ func TestAMachineThatReturnsIsSoonFoundWithFewDials(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			returns := time.Now().Add(c.off)
 			var open atomic.Int32
-			conn, err := redial(t.Context(), func(ctx context.Context) (net.Conn, error) {
+			conn, err := redial(t.Context(), redialInterval, func(ctx context.Context) (net.Conn, error) {
 				if open.Add(1) > 6 { // one may be ending at this instant
 					t.Error("too many dials are open")
 				}

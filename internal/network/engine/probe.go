@@ -49,7 +49,7 @@ func (p *prober) poll(now settle.Time, d *directory, view settle.View) {
 		}
 		if stalled := n.stalledConns(now, timeout); len(stalled) > 0 {
 			ctx, cancel := context.WithTimeout(p.client.ctx, p.client.giveUpAfter())
-			p.due, p.cancel = now+leastGiveUp, cancel
+			p.due, p.cancel = now+leastGiveUp+p.client.turn(), cancel
 			p.ended.Store(false)
 			go func() {
 				defer p.ended.Store(true)
@@ -75,7 +75,7 @@ func (n *node) stalledConns(now settle.Time, electionTimeout time.Duration) (sta
 		}
 		allowed := electionTimeout + time.Duration(c.watchUpload(now))*uploadByteTime
 		if c.isAcknowledged() {
-			allowed += sparedTimeouts * electionTimeout
+			allowed += sparedTimeouts*electionTimeout + n.client.turn()
 		}
 		if c.silentSince(now - allowed) {
 			stalled = append(stalled, c)
@@ -84,10 +84,21 @@ func (n *node) stalledConns(now settle.Time, electionTimeout time.Duration) (sta
 	return stalled
 }
 
-// isAcknowledged reports whether the node's machine is seen to have taken all that c has sent. A forwarded port speaks only for itself.
-func (c *conn) isAcknowledged() bool {
+// showsAcks reports whether the kernel tells what the node's machine acknowledges. A forwarded port speaks only for itself.
+func (c *conn) showsAcks() bool {
 	_, visible := rawsocket.Unwrap(c.socket.Conn).(syscall.Conn)
-	return visible && runtime.GOOS == "linux" && c.node.client.relay.Load() == nil && rawsocket.Unacknowledged(c.socket.Conn) == 0
+	return visible && runtime.GOOS == "linux" && c.node.client.relay.Load() == nil
+}
+
+// isAcknowledged reports whether the node's machine is seen to have taken all that c has sent.
+func (c *conn) isAcknowledged() bool {
+	return c.showsAcks() && rawsocket.Unacknowledged(c.socket.Conn) == 0
+}
+
+// isKeptUp reports whether the node's machine is seen to have acknowledged something within d, or TCP has had to repeat nothing.
+func (c *conn) isKeptUp(d time.Duration) bool {
+	in := rawsocket.Inspect(rawsocket.Unwrap(c.socket.Conn)).Input()
+	return c.showsAcks() && (in.SinceAck < d || in.Unanswered <= 1)
 }
 
 // silentSince reports whether c has owed a reply since t, and has shown no sign of life.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/flow"
 	"github.com/tallyhoe/verdict/internal/network/names"
 	"github.com/tallyhoe/verdict/internal/sys/stagger"
 )
@@ -107,7 +108,9 @@ func (r *relay) seedOf(id cluster.NodeID) int {
 func (c *Client) openFor(ctx context.Context, n *node, greeting ...[]string) (*socket, context.Context, error) {
 	addrs, life := c.addrsFor(n)
 	o := c.opts
-	o.redial = n.broke.Load() > n.heard.Load()
+	if n.broke.Load() > n.heard.Load() {
+		o.redialEvery = max(redialInterval, c.turn()/flow.DialsPerTurn)
+	}
 	s, err := stagger.First(ctx, addrs, headStart, func(ctx context.Context, addr string) (*socket, error) {
 		return c.open(ctx, addr, &o, greeting...)
 	}, closeSocket)

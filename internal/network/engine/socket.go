@@ -180,8 +180,8 @@ func dial(ctx context.Context, addr string, o *Options) (nc net.Conn, err error)
 	if connect == nil {
 		connect = names.TCP
 	}
-	if o.redial {
-		nc, err = redial(ctx, func(ctx context.Context) (net.Conn, error) { return connect(ctx, addr) })
+	if o.redialEvery > 0 {
+		nc, err = redial(ctx, o.redialEvery, func(ctx context.Context) (net.Conn, error) { return connect(ctx, addr) })
 	} else {
 		nc, err = connect(ctx, addr)
 	}

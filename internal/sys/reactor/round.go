@@ -13,6 +13,11 @@ const intakeFor = 20 * time.Millisecond
 // shortIntake takes its place for a while after [Pool.ShortenRounds].
 const shortIntake = 3 * time.Millisecond
 
+// A round writes to clients for at most replyFor. The shards have one turn in a round, so
+// heartbeats and votes would otherwise wait for a packet to each of thousands of clients.
+// The next round then reads for only intakeBehind, since answers come before new work.
+const replyFor, intakeBehind = 10 * time.Millisecond, time.Millisecond
+
 const longestWait = time.Minute
 
 // A Pace lets work gather. Both periods are counted by the wall clock, so the nodes of a cluster
@@ -59,13 +64,27 @@ type schedule struct {
 	deferred queue // until the next round
 	pace     Pace
 
-	round       uint64
-	began       time.Duration // the round, by the wall clock
-	emptied     time.Duration // the beginning of the last round that read all clients, likewise
-	unread      bool          // see [Task.Continue]
-	intakeOpen  bool
-	intakeUntil time.Duration // 0 until the round's first such task
-	shortUntil  time.Duration // see [Pool.ShortenRounds]
+	round      uint64
+	began      time.Duration // the round, by the wall clock
+	emptied    time.Duration // the beginning of the last round that read all clients, likewise
+	unread     bool          // see [Task.Continue]
+	unanswered bool          // the last round has left replies
+	turns      [stages]turn
+	shortUntil time.Duration // see [Pool.ShortenRounds]
+}
+
+// A turn is the time that a stage has in a round. Only the two stages for clients ever use it up.
+type turn struct {
+	over  bool
+	until time.Duration // 0 until its first task
+}
+
+// spend comes before each task.
+func (t *turn) spend(now, length time.Duration) {
+	if t.until == 0 {
+		t.until = now + length
+	}
+	t.over = t.over || now >= t.until
 }
 
 func (s *schedule) add(t *Task) {
@@ -79,7 +98,7 @@ func (s *schedule) add(t *Task) {
 // take returns the next task for l, or nil if the round has no task left to start.
 func (s *schedule) take(now time.Duration, l *loop) *Task {
 	for stage := range stages {
-		if stage == Intake && !s.keepIntakeOpen(now) {
+		if !s.goesOn(stage, now) {
 			continue
 		}
 		if stage == Work { // its tasks are few, and each runs once a round, so none is passed over for long
@@ -93,40 +112,50 @@ func (s *schedule) take(now time.Duration, l *loop) *Task {
 	return nil
 }
 
-// keepIntakeOpen reports whether the round is to read from another client.
-func (s *schedule) keepIntakeOpen(now time.Duration) bool {
-	switch {
-	case !s.intakeOpen:
-	case s.ready[Intake].head == nil:
-		s.intakeOpen = false
-		if s.intakeUntil != 0 {
+// goesOn reports whether the round is to start another task of a stage, if there is one.
+func (s *schedule) goesOn(stage Stage, now time.Duration) bool {
+	switch t, waits := &s.turns[stage], s.ready[stage].head != nil; {
+	case t.over:
+	case stage == Intake && waits:
+		t.spend(now, s.intakeTime(now))
+	case stage == Intake:
+		t.over = true
+		if t.until != 0 {
 			s.emptied = s.began
 		}
-	case s.intakeUntil == 0 && now < s.shortUntil:
-		s.intakeUntil = now + shortIntake
-	case s.intakeUntil == 0:
-		s.intakeUntil = now + intakeFor
-	default:
-		s.intakeOpen = now < s.intakeUntil
+	case stage == Reply && waits:
+		t.spend(now, replyFor)
 	}
-	return s.intakeOpen
+	return !s.turns[stage].over
+}
+
+func (s *schedule) intakeTime(now time.Duration) time.Duration {
+	switch {
+	case s.unanswered:
+		return intakeBehind
+	case now < s.shortUntil:
+		return shortIntake
+	}
+	return intakeFor
 }
 
 func (s *schedule) hasReady() bool {
 	for stage := range stages {
-		if s.ready[stage].head != nil && (stage != Intake || s.intakeOpen) {
+		if s.ready[stage].head != nil && !s.turns[stage].over {
 			return true
 		}
 	}
 	return false
 }
 
-func (s *schedule) hasDeferred() bool { return s.deferred.head != nil || s.ready[Intake].head != nil }
+func (s *schedule) hasDeferred() bool {
+	return s.deferred.head != nil || s.ready[Intake].head != nil || s.ready[Reply].head != nil
+}
 
 // backlog returns how long the round's remaining tasks should take.
 func (s *schedule) backlog() (cost time.Duration) {
 	for stage := range stages {
-		if stage != Intake || s.intakeOpen {
+		if !s.turns[stage].over {
 			cost += s.ready[stage].cost
 		}
 	}
@@ -135,8 +164,9 @@ func (s *schedule) backlog() (cost time.Duration) {
 
 func (s *schedule) beginRound(wall time.Duration) {
 	s.round, s.began = s.round+1, wall
-	s.intakeOpen = s.unread || restOfPeriod(s.emptied, wall, s.pace.Intake) == 0
-	s.unread, s.intakeUntil = false, 0
+	s.unanswered = s.turns[Reply].over
+	s.turns = [stages]turn{Intake: {over: !s.unread && restOfPeriod(s.emptied, wall, s.pace.Intake) != 0}}
+	s.unread = false
 	for t := s.deferred.pop(); t != nil; t = s.deferred.pop() {
 		s.add(t)
 	}

@@ -115,6 +115,14 @@ func (t *Task) Leave() {
 	}
 }
 
+// AwaitIntake returns once every client that is waiting to be read has had its turn. It is for
+// a goroutine that makes work for many connections, which so takes only a share of a busy node.
+func (p *Pool) AwaitIntake() {
+	done := make(chan struct{})
+	p.NewTask(Intake, func() { close(done) }).Continue()
+	<-done
+}
+
 // Waited returns for how long the present run had to wait for a loop. It is for the task itself.
 func (t *Task) Waited() time.Duration { return t.waited }
 
