@@ -162,3 +162,34 @@ func TestANodesGapIsNoSilence(t *testing.T) {
 		t.Errorf("silent after %v", took)
 	}
 }
+
+// The node replies once in each gap, and then freezes.
+func TestAMonitorThatRestsPollsLessAndFindsASilentNodeAsSoon(t *testing.T) {
+	const ms = time.Millisecond
+	run := func(gap, frozen time.Duration, rests bool) (polls int, found time.Duration) {
+		w := newWatch()
+		l, began := &w.links[0], w.now
+		l.Gap, l.ReplyTime = gap, 2*gap
+		for wait := PollInterval; w.now-began < time.Minute; polls++ {
+			l.Heard = began + min(w.now+wait-began, frozen)/gap*gap
+			l.QuietSince = l.Heard
+			if w.poll(wait)[1].Silent {
+				break
+			} else if w.pings > 0 && w.now-began < frozen {
+				t.Fatalf("with a gap of %v, a node that replies was pinged", gap)
+			} else if rests {
+				wait = w.Rest(w.links)
+			}
+		}
+		return polls, w.now - l.Heard
+	}
+	for _, gap := range []time.Duration{ms, 5 * ms, 10 * ms, 20 * ms, 50 * ms} {
+		for frozen := time.Second; frozen < time.Second+50*ms; frozen += 7 * ms {
+			allPolls, want := run(gap, frozen, false)
+			polls, got := run(gap, frozen, true)
+			if (got-want).Abs() > 2*PollInterval || gap >= 10*ms && polls > allPolls/2 {
+				t.Errorf("with a gap of %v: %d polls and silent after %v; without rests, %d and %v", gap, polls, got, allPolls, want)
+			}
+		}
+	}
+}

@@ -15,7 +15,10 @@ const idlePollInterval = 50 * time.Millisecond
 type pollTimer struct {
 	timer *time.Timer
 	state atomic.Int32
+	began atomic.Int64 // when the wait did, since processStart
 }
+
+var processStart = time.Now()
 
 const (
 	pollBegun = iota // the monitor has begun a poll, and nothing has happened since
@@ -26,10 +29,11 @@ const (
 // look precedes a poll.
 func (d *pollTimer) look() { d.state.Store(pollBegun) }
 
-// wait returns when the next poll is due. Calm says that the last one found nothing to watch.
-func (d *pollTimer) wait(calm bool) {
-	d.timer.Reset(idlePollInterval)
-	if !calm || !d.state.CompareAndSwap(pollBegun, pollIdle) {
+// wait returns when the next poll is due. That is after rest, unless something has happened or does so.
+func (d *pollTimer) wait(rest time.Duration) {
+	d.began.Store(int64(time.Since(processStart)))
+	d.timer.Reset(rest)
+	if rest > settle.PollInterval && !d.state.CompareAndSwap(pollBegun, pollIdle) {
 		d.timer.Reset(settle.PollInterval)
 	}
 	<-d.timer.C
@@ -38,6 +42,7 @@ func (d *pollTimer) wait(calm bool) {
 // wake follows a change that the monitor must see. It does so as soon as it would on average without idling.
 func (d *pollTimer) wake() {
 	if d.state.Load() != pollWoken && d.state.Swap(pollWoken) == pollIdle {
-		d.timer.Reset(settle.PollInterval / 2)
+		waited := time.Since(processStart) - time.Duration(d.began.Load())
+		d.timer.Reset(max(settle.PollInterval-waited, settle.PollInterval/2))
 	}
 }
