@@ -106,6 +106,8 @@ func addFaultFlags(f *pflag.FlagSet, cfg *faultbench.Config) {
 	f.DurationVar(&cfg.ZoneDelay, "zone-round-trip", 0, "put nodes and clients in three zones, with this round trip between them")
 	f.DurationVar(&cfg.SyncDelay, "sync-delay", 0, "make every sync of every node take so much longer")
 	f.IntVar(&cfg.ClientLink, "client-link", 0, "hold all clients together to so many Mbit/s each way")
+	f.IntVar(&cfg.NodePackets, "node-packets", 0, "hold each node's link to so many packets a second each way")
+	f.Float64Var(&cfg.Stolen, "stolen", 0, "stop all nodes at random during a sale, for up to this share of their time")
 	f.IntVar(&cfg.NodeCores, "node-cores", 0, "hold all nodes to so many cores, and the clients to the others")
 	f.IntVar(&cfg.CoresEach, "cores-each", 0, "give each node so many cores of its own, and the clients the others")
 	f.StringArrayVar(&cfg.Cluster.Env, "node-env", nil, "a variable for every node, as in GOMAXPROCS=1; may be repeated")

@@ -29,6 +29,9 @@ type Config struct {
 	NodeCores int           // the nodes share so many cores, and the clients the rest; zero for no division
 	CoresEach int           // or each node has so many of its own
 
+	NodePackets int     // a second, each way, on each node's link; zero for no limit
+	Stolen      float64 // the most of a node's time that its host takes during a sale
+
 	Generator  string   // the verdict command whose bench and Go client make the load
 	BenchFlags []string // further arguments for bench
 	Keys       int
@@ -102,6 +105,9 @@ func Run(ctx context.Context, cfg Config, kinds []Kind) (rows []*impact.Row, err
 	}
 	if cfg.ValueSize < 1 || cfg.Overload < 1 || cfg.Pending < 1 || cfg.Busy <= 0 {
 		return nil, errors.New("--value-size, --overload and --pending must be at least 1, and --busy above 0")
+	}
+	if cfg.NodePackets < 0 || cfg.Stolen < 0 || cfg.Stolen >= 1 {
+		return nil, errors.New("--node-packets must not be negative, and --stolen must be at least 0 and below 1")
 	}
 	cfg.Progress = cmp.Or(cfg.Progress, io.Discard)
 	if cfg.NodeCores < 0 || cfg.CoresEach < 0 || cfg.NodeCores > 0 && cfg.CoresEach > 0 {

@@ -25,6 +25,12 @@ func (t *trial) buildNetwork(nodes int) (err error) {
 	t.clients, t.hosts = hosts[0], map[string]*netns.Host{}
 	for i := 1; i <= nodes; i++ {
 		t.hosts[fmt.Sprint("n", i)] = hosts[i]
+		if t.NodePackets == 0 {
+			continue
+		}
+		if _, err := hosts[i].LimitPackets(t.NodePackets); err != nil {
+			return err
+		}
 	}
 	if t.ClientLink > 0 {
 		if _, err := t.clients.Limit(t.ClientLink); err != nil {

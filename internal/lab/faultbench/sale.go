@@ -41,7 +41,7 @@ func (t *trial) sell(rate float64, flags []string, script func() error) (*load.R
 	stocked, lastLine := watchProgress(progress)
 	var failed error
 	if <-stocked && sleep.For(ctx, t.Warmup) {
-		failed = script()
+		failed = t.onNoisyHosts(script)
 	}
 	stop()
 	said := <-lastLine

@@ -45,12 +45,16 @@ const (
 
 // stealTime stops the victim at random, as a crowded host does. Each node has the same stops in every run.
 func stealTime(t *trial, victim *local.Node) (undo func() error, err error) {
+	return withoutError(t.stealUpTo(mostStolen, victim)), nil
+}
+
+func (t *trial) stealUpTo(share float64, victim *local.Node) (end func()) {
 	ctx, cancel := context.WithCancel(t.ctx)
 	random := rand.New(rand.NewPCG(uint64(numberOf(victim)), 0))
 	var stopping sync.WaitGroup
 	stopping.Go(func() {
 		for ctx.Err() == nil {
-			stolen := max(mostStolen*math.Pow(random.Float64(), 2), 0.02)
+			stolen := max(share*math.Pow(random.Float64(), 2), 0.02)
 			for left := noisySpell; left > 0 && ctx.Err() == nil; {
 				stop := time.Duration(min(float64(shortestStop)*math.Exp(random.ExpFloat64()/1.3), float64(longestStop)))
 				run := time.Duration(float64(2*shortestStop) * (1/stolen - 1) * random.ExpFloat64())
@@ -62,10 +66,21 @@ func stealTime(t *trial, victim *local.Node) (undo func() error, err error) {
 			}
 		}
 	})
-	return withoutError(func() {
+	return func() {
 		cancel()
 		stopping.Wait()
-	}), nil
+	}
+}
+
+// onNoisyHosts runs script while every node loses time as [Config.Stolen] says.
+func (t *trial) onNoisyHosts(script func() error) error {
+	if t.Stolen > 0 {
+		for _, n := range t.cluster.Nodes() {
+			defer t.recordFault(history.Delayed, n)()
+			defer t.stealUpTo(t.Stolen, n)()
+		}
+	}
+	return script()
 }
 
 // hotSkew gives the hottest group two fifths of a sale.

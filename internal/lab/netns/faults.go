@@ -77,11 +77,20 @@ func (n *Network) relay(l Link) (*relay, error) {
 // Limit holds all that the host sends, and all that it receives, each to a rate,
 // until heal is called. Packets that would wait over 50 ms are dropped.
 func (h *Host) Limit(mbitPerSecond int) (heal func() error, err error) {
+	return h.shape(fmt.Sprintf("tbf rate %dmbit burst 32kb latency 50ms", mbitPerSecond))
+}
+
+// LimitPackets is Limit for a link that, like a tunnel, spends on each packet as much as on 10 kB.
+func (h *Host) LimitPackets(perSecond int) (heal func() error, err error) {
+	const cost = 10_000
+	return h.shape(fmt.Sprintf("tbf rate %dbit overhead %d burst %d limit 256kb", 8*cost*perSecond, cost, 32*cost))
+}
+
+func (h *Host) shape(queue string) (heal func() error, err error) {
 	change := func(verb, queue string) error {
 		return errors.Join(
 			batch("tc", fmt.Sprintf("qdisc %s dev %s root %s", verb, h.port, queue)),
 			h.Do(func() error { return batch("tc", fmt.Sprintf("qdisc %s dev eth0 root %s", verb, queue)) }))
 	}
-	queue := fmt.Sprintf("tbf rate %dmbit burst 32kb latency 50ms", mbitPerSecond)
 	return func() error { return change("delete", "") }, change("add", queue)
 }
