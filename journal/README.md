@@ -353,3 +353,4 @@ Models wrote and checked all of it. An entry describes the code of its time, and
 - [496. Late writes that remain](496-late-writes-that-remain.md)
 - [497. What the fixes cost, and what their testers found](497-what-the-fixes-cost-and-what-their-testers-found.md)
 - [501. A crowd waits its turn](501-a-crowd-waits-its-turn.md)
+- [515. One home, whatever happens](515-one-home-whatever-happens.md)

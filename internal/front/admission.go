@@ -12,7 +12,7 @@ func (p *Pipeline) awaitTurn(k *Call) decision {
 		in.behindSince = cmp.Or(in.behindSince, p.came)
 		k.came = in.behindSince
 	}
-	r.Credited = in.clientKeeps && r.FailFast
+	r.Credited = in.clientKeeps
 	next := p.judgeNew(k)
 	if next != wait {
 		return next

@@ -149,5 +149,5 @@ func (g *Group[T]) trustNewLeader(now Time, deposed cluster.NodeID) {
 			cost += r.Cost
 		}
 	}
-	g.account(g.route.leader).outbox.succeed(now, cost)
+	g.bestOutbox().succeed(now, cost)
 }

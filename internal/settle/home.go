@@ -1,13 +1,16 @@
 package settle
 
 import (
+	"cmp"
 	"slices"
 	"time"
+
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
-// This file sends a group's new requests to its home, or its reads to a replica in the client's zone. See homes.go.
-// Only a request's first sending goes that way, and only while the group has a leader. Questions, resends and
-// cancellations go where they would without a home. So a home that is lost is left as any node that stands in for a leader is.
+// This file sends all that a group sends to its home, or its reads to a replica in the client's zone. See homes.go.
+// A home stands in for the leader, also for resends and questions, and while there is none. To go elsewhere
+// in a fault would multiply the client's packets just when the nodes have least room. See journal/515-one-home-whatever-happens.md.
 
 // crowdsHome is the number of requests from which a group may be taking too much of its home's window.
 const crowdsHome = 16
@@ -24,16 +27,19 @@ func (p *peer) setHomes(h Homes) {
 	p.place, p.near = 1+slices.Index(h.Order, p.node), slices.Contains(h.Near, p.node)
 }
 
-// mayHost reports whether p may be given new requests in the leader's place.
+// mayHost reports whether p is fit to be given requests in the leader's place, and knows of a leader.
 func (p *peer) mayHost() bool { return p.rank() == 0 && !p.leaderless }
 
-// home returns the first replica in the client's order that is fit, or nil.
-func (r *route) home() (home *peer) {
-	if len(r.homes.Order) == 0 || !r.led() {
+// home returns the first usable replica of the best rank in the client's order, or nil.
+func (r *route) home() *peer { return r.firstHome((*peer).usable) }
+
+func (r *route) firstHome(fit func(*peer) bool) (home *peer) {
+	if len(r.homes.Order) == 0 {
 		return nil
 	}
 	for i := range r.peers {
-		if p := &r.peers[i]; p.place != 0 && (home == nil || p.place < home.place) && p.mayHost() {
+		p := &r.peers[i]
+		if p.place != 0 && fit(p) && (home == nil || cmp.Or(p.rank()-home.rank(), p.place-home.place) < 0) {
 			home = p
 		}
 	}
@@ -49,54 +55,61 @@ func (r *route) nearby() *peer {
 }
 
 // entrance returns where the group's new writes go.
-//
-// All groups share the home's window, and one that has stalled would fill it and hold up the others. So such a group goes to its leader
-// once it has a third of all that is out or waits there. One that is only hot or slow stays, since all clients' packets would swamp its leader.
-func (g *Group[T]) entrance() *peer {
-	if home := g.route.home(); home != nil && !g.bypassesHome {
-		return home
-	}
-	return g.route.best()
-}
+func (g *Group[T]) entrance() *peer { return g.route.best() }
 
-func (g *Group[T]) burdensHome(now Time) bool {
-	home := g.route.home()
-	if home == nil || g.pending.len < crowdsHome {
-		return false
-	}
-	stalled := now-max(g.pending.first.Started, g.progress) >= g.timeout()/2
+// burdens reports whether the group has stalled, and has a third of all that is out or waits at its home.
+// All groups share that window, so it would soon hold up the others.
+func (g *Group[T]) burdens(now Time, home *peer) bool {
+	stalled := g.pending.len >= crowdsHome && now-max(g.pending.first.Started, g.progress, g.owed) >= g.timeout()/2
 	return stalled && 3*(g.outstanding+g.held.queued) > g.account(home.node).outbox.load()
 }
 
 // destination returns where r's next step is to be taken.
 func (g *Group[T]) destination(now Time, r *Request[T]) *peer {
 	r.spreads, r.hosted = r.Spread, false
-	var p *peer
-	switch {
-	case r.Spread:
+	if r.Spread {
 		return g.route.reader(now, g.rand)
-	case r.Attempts > 0 || r.Settles() || r.Probe:
-		p = g.route.best()
-	default:
-		g.bypassesHome = g.burdensHome(now)
-		p = g.route.home()
-		if p != nil && !g.bypassesHome { // the clients' homes are spread already
-			r.hosted = p.node != g.route.leader
-			return p
-		}
-		p = g.route.best()
-		if r.Kind == Read && !p.near {
-			if near := g.route.nearby(); near != nil {
-				p = near
-			}
-		}
-		r.hosted = p.node != g.route.leader && g.route.led()
 	}
-	if r.Kind == Read && !r.hosted && g.heat.spreads(now) {
+	if home := g.route.home(); home != nil { // the clients' homes are spread already
+		if r.Once && home.leaderless { // it would refuse r for good, though the group may serve
+			home = cmp.Or(g.route.firstHome((*peer).mayHost), home)
+		}
+		if !g.stuck && g.burdens(now, home) {
+			g.setStuck(now, true)
+		}
+		r.hosted = home.node != g.route.leader
+		return home
+	}
+	p := g.route.best()
+	if r.Kind != Read {
+		return p
+	}
+	if r.Attempts == 0 && !r.Probe && !p.near {
+		if near := g.route.nearby(); near != nil {
+			r.hosted = true
+			return near
+		}
+	}
+	if g.heat.spreads(now) {
 		r.spreads = true
 		return g.route.reader(now, g.rand)
 	}
 	return p
+}
+
+// waitsAtHome reports whether r, which node has refused for lack of a leader, is to try there again.
+// In an election every other node would refuse it too. A home that is cut off says so, or is left after half a timeout.
+func (g *Group[T]) waitsAtHome(now Time, node cluster.NodeID, r *Request[T]) bool {
+	home := g.route.home()
+	return home != nil && home.node == node && !r.Once && now-r.FirstVerdict < g.timeout()/2
+}
+
+// failedByOutage reports whether r is a read that its home has refused after a long wait for a leader. Any other node would have too.
+// One that is cut off refuses the next attempt at once.
+func (g *Group[T]) failedByOutage(now Time, r *Request[T]) bool {
+	home := g.route.home()
+	outage := r.since < g.resumed || !g.leaderSeemsWell()
+	return r.Kind == Read && home != nil && home.node == r.at && outage && now-r.since >= g.timeout()
 }
 
 // keepsTurn reports whether p, where r has waited, is still the node for it.
@@ -107,19 +120,43 @@ func (g *Group[T]) keepsTurn(r *Request[T], p *peer) bool {
 // hosts reports whether p is one that gets new requests in the leader's place.
 func (r *route) hosts(p *peer) bool { return (p.place != 0 || p.near) && p.node != r.leader }
 
-// doubtHosts is for a group that has stalled. A host that answers the client, and serves other groups far sooner, may have
-// lost its way to this group's leader. It is taken to have failed, so its requests move once the leader has answered the client.
+// doubtHosts is for a group that has stalled. A host that answers the client, and serves other groups far sooner, may have lost its
+// way to this group's leader. Or that leader is gone, and to move would only double the work. So the leader is asked first.
 func (g *Group[T]) doubtHosts(now Time) {
-	waited := now - g.waitsSince(now)
+	waited := now - max(g.waitsSince(now), g.resumed, g.leftHosts)
 	if waited < g.timeout()/2 || !g.route.led() {
 		return
 	}
 	for i := range g.route.peers {
 		p := &g.route.peers[i]
-		if p.out > 0 && g.route.hosts(p) && waited > 3*g.account(p.node).outbox.state(now).Round {
-			g.fail(now, p.node)
+		if p.out == 0 || !g.route.hosts(p) {
+			continue
+		}
+		a := g.account(p.node)
+		othersWait := a.outbox.load() > a.posted+g.held.queued && !a.outbox.servedSince(now-g.timeout()/4)
+		if waited > 3*a.outbox.state(now).Round && (!othersWait || waited >= 2*g.timeout()) {
+			p.doubted = now
+			g.locate(now, g.route.leader)
 		}
 	}
+}
+
+// leaveDoubtedHosts follows the leader's answer.
+func (g *Group[T]) leaveDoubtedHosts(now Time) {
+	for i := range g.route.peers {
+		if p := &g.route.peers[i]; p.doubted > max(g.progress, g.resumed) {
+			p.doubted, g.leftHosts = 0, now
+			g.fail(now, p.node)
+			g.reclaim(now, func(holder *peer) bool { return holder == p })
+		}
+	}
+}
+
+// servedSince reports whether the node has served any group since t.
+func (o *Outbox) servedSince(t Time) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.window.answered >= t
 }
 
 // Backlog returns for how long the oldest ordinary request has waited for the window.

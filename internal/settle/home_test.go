@@ -1,6 +1,8 @@
 package settle
 
 import (
+	"maps"
+	"strings"
 	"testing"
 	"time"
 
@@ -15,26 +17,26 @@ func newHomeStory(t *testing.T) *story {
 	return s
 }
 
-func TestOnlyNewRequestsGoHome(t *testing.T) {
+func TestResendsAndProbesGoHomeToo(t *testing.T) {
 	s := newHomeStory(t)
 	s.submit('a', settled)
 	s.submit('b', read)
 	s.submit('c', resumed)
 	s.submit('d', Request[byte]{Kind: Read, Probe: true})
-	s.expect("n3 REQ a FAILFAST TERM 3", "n3 GET b", "n1 REQ c", "n1 GET d")
+	s.expect("n3 REQ a FAILFAST TERM 3", "n3 GET b", "n3 REQ c", "n3 GET d")
 
 	s.answer("n3 REQ a", overloaded)
 	s.wait(10 * time.Millisecond)
-	s.expect("n1 REQ a FAILFAST TERM 3")
+	s.expect("n3 REQ a FAILFAST TERM 3")
 }
 
-func TestAKilledHomesRequestsGoToTheLeaderAndNewOnesToTheNextHome(t *testing.T) {
+func TestAllThatAKilledHomeHadGoesToTheNext(t *testing.T) {
 	s := newHomeStory(t)
 	s.submit('a', settled)
 	s.submit('b', read)
 	s.expect("n3 REQ a FAILFAST TERM 3", "n3 GET b")
 	s.Failed(s.now, s.ticket("n3 REQ a"))
-	s.expect("n1 REQ a", "n1 GET b")
+	s.expect("n2 REQ a", "n2 GET b")
 	s.submit('c', read)
 	s.expect("n2 GET c")
 }
@@ -44,10 +46,10 @@ func TestAWriteThatDiedWithItsHomeIsSentAgainAtOnceEvenInAnOverload(t *testing.T
 	s := newHomeStory(t)
 	s.submit('a', once)
 	s.Failed(s.now, s.ticket("n3 REQ a"))
-	s.expect("n3 REQ a FAILFAST TERM 3", "n1 FATE TERM 3 a")
+	s.expect("n3 REQ a FAILFAST TERM 3", "n2 FATE TERM 3 a")
 	s.narrow()
-	s.answer("n1 FATE a", open)
-	s.expect("n1 REQ a")
+	s.answer("n2 FATE a", open)
+	s.expect("n2 REQ a")
 }
 
 func TestAFrozenHomeIsLeftAsSoonAsAFrozenLeader(t *testing.T) {
@@ -80,18 +82,93 @@ func TestAHomeThatAnswersButDoesNotServeTheGroupIsLeft(t *testing.T) {
 	s.expect() // the leader may be the one that is gone
 	s.Leader(s.now, 1, 3, 1)
 	s.submit('b', read)
-	s.expect("n1 GET a", "n2 GET b")
+	s.expect("n2 GET a", "n2 GET b")
 }
 
-func TestAHomeThatIsAvoidedOrKnowsNoLeaderGetsNothingNew(t *testing.T) {
+func TestAnAvoidedHomeGetsNothingNewAndOneWithoutALeaderNoLastAttempt(t *testing.T) {
 	s := newHomeStory(t)
 	s.Leader(s.now, 3, 3, 0)
 	s.submit('a', once)
 	s.submit('b', once) // n3 would refuse it, though the group serves
 	s.expect("n2 REQ a FAILFAST TERM 3", "n2 REQ b FAILFAST TERM 3")
-	s.SetView(s.now, View{2: {Avoided: true}})
+	s.SetView(s.now, View{2: {Avoided: true}, 3: {Avoided: true}})
 	s.submit('c', read)
 	s.expect("n1 GET c")
+}
+
+func TestAFailoverTouchesNoNodeButTheHome(t *testing.T) {
+	s := newHomeStory(t)
+	s.noteProgress(s.now, time.Millisecond)
+	s.submit('a', settled)
+	s.submit('b', read)
+	s.SetView(s.now, View{1: {Avoided: true}})
+	s.Leader(s.now, 3, 3, 0)
+	s.submit('c', settled)
+	s.answer("n3 REQ c", outcome.Refusal(outcome.NoLeader))
+	s.wait(electionTimeout / 4)
+	s.Leader(s.now, 2, 4, 2)
+	s.wait(electionTimeout / 4) // the home's own news is late
+	s.expectOnly("n3", map[string]int{"REQ a FAILFAST TERM 4": 1, "REQ c FAILFAST TERM 4": 1, "GET b": 1})
+}
+
+func TestAHomeThatHandsOverKeepsItsRequests(t *testing.T) {
+	s := newStory(t)
+	s.SetHomes(Homes{Order: []cluster.NodeID{1, 3, 2}})
+	s.submit('a', read)
+	s.Leader(s.now, 2, 4, 2)
+	s.wait(electionTimeout / 4)
+	s.expectOnly("n1", map[string]int{"GET a": 1})
+}
+
+func TestAHomeThatStaysWithoutALeaderIsLeft(t *testing.T) {
+	s := newHomeStory(t)
+	s.submit('a', settled)
+	s.answer("n3 REQ a", outcome.Refusal(outcome.NoLeader))
+	s.wait(electionTimeout / 2)
+	s.expect("n3 REQ a FAILFAST TERM 3", "n3 REQ a FAILFAST TERM 3")
+	s.answer("n3 REQ a", outcome.Refusal(outcome.NoLeader))
+	s.expect("n2 REQ a FAILFAST TERM 3")
+}
+
+func TestAHomeIsNotBlamedForAReadThatOutlastedAnOutage(t *testing.T) {
+	s := newHomeStory(t)
+	s.SetView(s.now, View{1: {Silent: true}})
+	s.submit('a', read)
+	s.now += 2 * electionTimeout
+	s.submit('b', read)
+	s.Failed(s.now, s.ticket("n3 GET a"))
+	s.expectOnly("n3", map[string]int{"GET a": 2, "GET b": 1})
+	s.Failed(s.now, s.ticket("n3 GET a"))
+	s.expect("n2 GET a", "n2 GET b")
+}
+
+func TestAHomeIsNotDoubtedWhileAllItsGroupsWait(t *testing.T) {
+	s := newHomeStory(t)
+	s.account(3).outbox.enter(s.now, 10, true)
+	s.submit('a', read)
+	s.wait(electionTimeout)
+	s.Leader(s.now, 1, 3, 1)
+	s.expectOnly("n3", map[string]int{"GET a": 1})
+}
+
+// expectOnly checks that all since the last check has gone to node, and how often some commands have.
+func (s *story) expectOnly(node string, counts map[string]int) {
+	s.t.Helper()
+	got := map[string]int{}
+	for _, line := range s.lines {
+		if !strings.HasPrefix(line, node) {
+			s.t.Errorf("%q is among %q", line, s.lines)
+		}
+		for command := range counts {
+			if strings.Contains(line, command) {
+				got[command]++
+			}
+		}
+	}
+	if !maps.Equal(got, counts) {
+		s.t.Errorf("got %q, want %v", s.lines, counts)
+	}
+	s.lines = nil
 }
 
 func TestAHomeKeepsItsReadsThroughAnElection(t *testing.T) {
@@ -124,18 +201,22 @@ func TestWhatWaitsAtAHomeKeepsItsTurnUnlessThatHomeFails(t *testing.T) {
 	}
 }
 
-func TestAStalledGroupTakesOnlyAPartOfItsHomesWindow(t *testing.T) {
-	for others, atHome := range map[int]int{0: crowdsHome - 1, 100: 51} {
+func TestAStalledGroupHoldsUpNoOtherAtItsHome(t *testing.T) {
+	for others, counted := range map[int]int{0: crowdsHome - 1, 100: 51} {
 		s := newHomeStory(t)
-		s.account(3).outbox.enter(s.now, others, true)
+		home := s.account(3).outbox
+		home.enter(s.now, others, true)
 		s.submit('a', read)
 		s.now += electionTimeout / 2
-		for range 199 {
+		most := 0
+		for range 999 {
 			s.submit('a', read)
+			most = max(most, home.load()-others)
 		}
-		if got := s.count("n3 GET"); got != atHome {
-			t.Errorf("beside a cost of %d, %d reads went home, want %d", others, got, atHome)
+		if most != counted || home.load() != others {
+			t.Errorf("beside a cost of %d, the group took up to %d of the window, want %d; the load is now %d", others, most, counted, home.load())
 		}
+		s.expectOnly("n3", map[string]int{"GET a": unservedCost})
 	}
 }
 

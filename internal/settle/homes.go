@@ -61,10 +61,12 @@ type HomeChooser struct {
 	rand    *rand.Rand
 	nodes   map[cluster.NodeID]*candidate
 	homes   Homes
+	caution float64 // the share of its clients that a node has won back before this one returns
 
 	unanswered       float64 // commands, on average
 	inUse            bool
 	polled, reviewed Time
+	sawCrowd         Time
 }
 
 // A candidate is what a HomeChooser knows of one node.
@@ -86,7 +88,8 @@ func (c *HomeChooser) candidate(node cluster.NodeID) *candidate {
 
 // NewHomeChooser returns one whose order depends on seed.
 func NewHomeChooser(routing Routing, seed uint64) *HomeChooser {
-	return &HomeChooser{routing: routing, rand: rand.New(rand.NewPCG(seed, 0)), nodes: map[cluster.NodeID]*candidate{}}
+	random := rand.New(rand.NewPCG(seed, 0))
+	return &HomeChooser{routing: routing, rand: random, caution: random.Float64(), nodes: map[cluster.NodeID]*candidate{}}
 }
 
 // Poll follows [Monitor.Poll]. If the homes have changed, they are to be given to every [Group.SetHomes].
@@ -110,19 +113,17 @@ func (c *HomeChooser) Poll(now Time, layout Layout, links []Link, view View) (_ 
 	c.inUse = c.routing == ToHomes || c.routing == ByLoad && c.crowded(now, links) && c.fillPackets(layout, len(links))
 	c.leaveSlowest(now, links)
 
-	// A node that has lately recovered may still be catching up.
-	fit := func(node cluster.NodeID) bool { return view[node].good() && view[node].rested(now) }
 	var next Homes
 	for i := range links {
 		node := links[i].Node
-		if c.inUse && fit(node) {
+		if c.inUse {
 			next.Order = append(next.Order, node)
 		}
-		if fit(node) && slices.Contains(layout.Near, node) {
+		if view[node].good() && view[node].rested(now) && slices.Contains(layout.Near, node) {
 			next.Near = append(next.Near, node)
 		}
 	}
-	c.sort(next)
+	c.sort(now, next.Order, layout.Near, view)
 	changed = !slices.Equal(next.Order, c.homes.Order) || !slices.Equal(next.Near, c.homes.Near)
 	c.homes = next
 	return next, changed
@@ -137,7 +138,10 @@ func (c *HomeChooser) crowded(now Time, links []Link) bool {
 			clients = max(clients, links[i].Clients)
 		}
 	}
-	return clients >= crowdBegins || c.inUse && (clients >= crowdEnds || clients < 0)
+	if clients >= crowdEnds || clients < 0 {
+		c.sawCrowd = now
+	}
+	return clients >= crowdBegins || c.inUse && now-c.sawCrowd < 3*homeReview // a new home's other clients may be yet to come
 }
 
 // fillPackets reports whether homes would make the client's packets at least twice as full.
@@ -145,11 +149,11 @@ func (c *HomeChooser) fillPackets(layout Layout, nodes int) bool {
 	// Each node of the order takes the same share of the groups that are left. Two calls then meet at a node as often as if there were so many homes.
 	homes := max(2*float64(nodes)/float64(layout.Replicas)-1, 1)
 	leaders := float64(min(nodes, layout.Groups))
-	least, most := flow.SharesPackets*homes, fillsPackets*leaders
-	if c.inUse {
-		least, most = least/2, most*2
+	least := flow.SharesPackets * homes
+	if c.inUse { // a backlog is no reason to send more packets
+		return leaders >= 2*homes && c.unanswered >= least/2
 	}
-	return leaders >= 2*homes && c.unanswered >= least && c.unanswered <= most
+	return leaders >= 2*homes && c.unanswered >= least && c.unanswered <= fillsPackets*leaders
 }
 
 // leaveSlowest may leave one node, and begins the next review's counts.
@@ -181,19 +185,31 @@ func (c *HomeChooser) leaveSlowest(now Time, links []Link) {
 	}
 }
 
-// sort orders h's nodes: those that have been left come last, and the others by lot, the client's zone first. A node
-// keeps its lot, so the clients of one that fails spread over all the others, and the rest stay where they are.
-func (c *HomeChooser) sort(h Homes) {
+// sort orders the nodes by lot, the client's zone first. A node keeps its lot, so the clients of one that fails spread over all the
+// others, and the rest stay where they are. Those that have been left come later, and those in trouble last.
+// One that has recovered may still be catching up, so its clients come back one by one.
+func (c *HomeChooser) sort(now Time, order, near []cluster.NodeID, view View) {
 	place := func(node cluster.NodeID) uint64 {
-		if slices.Contains(h.Near, node) {
+		if slices.Contains(near, node) {
 			return c.nodes[node].lot >> 1
 		}
 		return c.nodes[node].lot | 1<<63
 	}
-	for _, node := range h.Order {
+	trouble := func(node cluster.NodeID) int {
+		if view[node].wonBack(now, c.caution) {
+			return 0
+		}
+		return 1
+	}
+	for _, node := range order {
 		c.candidate(node)
 	}
-	slices.SortFunc(h.Order, func(a, b cluster.NodeID) int {
-		return cmp.Or(cmp.Compare(c.nodes[a].left, c.nodes[b].left), cmp.Compare(place(a), place(b)))
+	slices.SortFunc(order, func(a, b cluster.NodeID) int {
+		return cmp.Or(trouble(a)-trouble(b), cmp.Compare(c.nodes[a].left, c.nodes[b].left), cmp.Compare(place(a), place(b)))
 	})
+}
+
+// wonBack reports whether a node that is well has regained such a share of its clients.
+func (h Health) wonBack(now Time, share float64) bool {
+	return h.good() && (h.rested(now) || h.readShare(now) > share)
 }

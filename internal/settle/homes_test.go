@@ -94,16 +94,36 @@ func TestClientsSpreadOverTheNodesAndLeaveOneWithAQueue(t *testing.T) {
 	}
 }
 
-func TestHomesInTheZoneComeFirstUnlessTheyHaveOnlyJustRecovered(t *testing.T) {
-	for seed := range uint64(20) {
+func TestHomesInTheZoneComeFirstAndOneThatHasRecoveredWinsItsClientsBackByDegrees(t *testing.T) {
+	const clients = 200
+	halfway := 0
+	for seed := range uint64(clients) {
 		c := newChoice(ToHomes, 5, seed)
 		c.layout.Near, c.view = []cluster.NodeID{2, 4}, View{4: {Recovered: c.now}}
-		if got := c.after(time.Second, 40, 0); got[0] != 2 || slices.Contains(got, 4) {
-			t.Fatalf("the homes are %v", got)
+		if got := c.after(homeReview, 40, 0); got[0] != 2 || got[4] != 4 {
+			t.Fatalf("at first, the homes are %v", got)
+		}
+		if c.after(readerRamp/2, 40, 0)[4] != 4 {
+			halfway++
 		}
 		if got := c.after(2*time.Second, 40, 0); got[0]+got[1] != 2+4 || !slices.Equal(c.homes.Near, c.layout.Near) {
 			t.Fatalf("later, the homes are %+v", c.homes)
 		}
+	}
+	if halfway < clients/3 || halfway > 2*clients/3 {
+		t.Errorf("of %d clients, %d were back halfway", clients, halfway)
+	}
+}
+
+func TestHomesOutlastTroubleAtEveryNodeAndALongBacklog(t *testing.T) {
+	c := newChoice(ByLoad, 5, 1)
+	order := c.after(time.Second, 40, 64)
+	c.view = View{}
+	for _, node := range order {
+		c.view[node] = Health{Avoided: true}
+	}
+	if got := c.after(5*time.Second, 5000, 64); len(got) == 0 || !slices.Equal(got, order) {
+		t.Errorf("the homes were %v, and are %v", order, got)
 	}
 }
 

@@ -42,7 +42,7 @@ func AdoptAfter(electionTimeout, timeout time.Duration) time.Duration {
 // Way returns the way for a Shortcut, if there may be one. That takes a home, since the reads at a leader must be timed: see heat.go.
 func (g *Group[T]) Way() Way {
 	home := g.route.home()
-	if home == nil || g.bypassesHome || g.recovering() || g.pending.calls > g.cfg.MaxPending-MostDirect {
+	if home == nil || !g.route.led() || g.recovering() || g.pending.calls > g.cfg.MaxPending-MostDirect {
 		return Way{}
 	}
 	for i := range g.route.peers {

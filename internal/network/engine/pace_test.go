@@ -18,8 +18,8 @@ func TestAConnectionLingersLongerForANodeThatHasAQueue(t *testing.T) {
 		"packets that are full": {640, 40 * ms, ms},
 	} {
 		var p pace
-		p.note(c.owed, 50*ms, c.queue, 0)
-		if got := p.linger(); got != c.want {
+		p.note(c.owed, 50*ms, c.queue)
+		if got := p.linger(0, 0); got != c.want {
 			t.Errorf("%s: it lingers for %v, want %v", name, got, c.want)
 		}
 	}
@@ -27,11 +27,11 @@ func TestAConnectionLingersLongerForANodeThatHasAQueue(t *testing.T) {
 
 func TestAConnectionKeepsTheNodesGapUnlessItsPacketsFillSooner(t *testing.T) {
 	const ms = time.Millisecond
-	for owed, want := range map[int]time.Duration{1: 0, 2: 12 * ms, 80: 12 * ms, 640: 2 * ms} {
-		p := pace{reply: 40 * ms}
-		p.note(owed, 40*ms, 0, 12*ms)
-		if got := p.linger(); got != want {
-			t.Errorf("with %d owed, it lingers for %v, want %v", owed, got, want)
+	for commands, want := range map[int]time.Duration{2: 12 * ms, 80: 12 * ms, 640: 2 * ms} {
+		p := pace{commands: commands}
+		p.note(commands, 0, 0) // a pong, or a refusal
+		if got := p.linger(40*ms, 12*ms); got != want {
+			t.Errorf("after %d commands in 40 ms, it lingers for %v, want %v", commands, got, want)
 		}
 	}
 }

@@ -165,7 +165,7 @@ func (c *conn) writePolled(now settle.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if len(c.out) > 0 && !c.flushing && now >= c.nextWrite {
-		c.nextWrite = now + c.pace.linger()
+		c.nextWrite = now + c.linger(now)
 		c.offer()
 	}
 }

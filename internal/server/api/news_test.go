@@ -2,6 +2,7 @@ package api
 
 import (
 	"testing"
+	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
@@ -58,6 +59,28 @@ func TestOnlyAWinnerAndAFailureWakeConnectionsAtOnce(t *testing.T) {
 	} {
 		if got := isUrgent(1, c.old, c.new); got != c.want {
 			t.Errorf("%s is urgent to node 1: %v", c.name, got)
+		}
+	}
+}
+
+func TestNewsWaitsOnlyOnTheIdleConnectionsOfACrowd(t *testing.T) {
+	const timeout, now = 200 * time.Millisecond, time.Hour
+	calm, failing := &cluster.Map{}, &cluster.Map{Avoided: []cluster.NodeID{2}}
+	for name, c := range map[string]struct {
+		delay, idle, waited time.Duration
+		due                 bool
+	}{
+		"one of few":           {idleDelay(calm, 63), time.Minute, 0, true},
+		"in use":               {idleDelay(calm, 470), timeout, 0, true},
+		"idle":                 {idleDelay(calm, 470), time.Minute, timeout, false},
+		"idle in a failover":   {idleDelay(failing, 30_000), time.Minute, timeout * 3 / 4, true},
+		"idle, a second later": {idleDelay(calm, 30_000), time.Minute, time.Second, true},
+	} {
+		var conn conn
+		conn.inputAt.Store(int64(now - c.idle))
+		conn.newsDue.Store(int64(now - c.waited + c.delay))
+		if got := conn.newsIsDue(now, timeout); got != c.due {
+			t.Errorf("%s: the news is due: %v", name, got)
 		}
 	}
 }

@@ -56,6 +56,8 @@ type wire struct {
 	wantsNews atomic.Bool
 	hasNews   atomic.Bool
 
+	newsDue, inputAt atomic.Int64 // when its news goes if it stays idle, and when it was last read, by the server's uptime
+
 	quit           bool          // execute nothing more
 	repliedAt      time.Duration // when the socket last took replies
 	awaitsInput    bool          // the reader has executed all that it can
