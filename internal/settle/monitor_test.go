@@ -187,7 +187,7 @@ func TestAMonitorThatRestsPollsLessAndFindsASilentNodeAsSoon(t *testing.T) {
 		for frozen := time.Second; frozen < time.Second+50*ms; frozen += 7 * ms {
 			allPolls, want := run(gap, frozen, false)
 			polls, got := run(gap, frozen, true)
-			if (got-want).Abs() > 2*PollInterval || gap >= 10*ms && polls > allPolls/2 {
+			if (got-want).Abs() > 2*PollInterval || gap >= 5*ms && polls > allPolls/2 {
 				t.Errorf("with a gap of %v: %d polls and silent after %v; without rests, %d and %v", gap, polls, got, allPolls, want)
 			}
 		}
