@@ -19,6 +19,9 @@ const (
 	smallStart = 2 * hugePage
 	cacheLine  = 64
 
+	// pagesAhead is how many huge pages are faulted in before they are needed. With fewer regions, it is one for each.
+	pagesAhead = 4
+
 	// Smaller blocks come from the Go heap. Only nearly empty structures ask
 	// for them, and they would splinter the regions.
 	minBlock = 2 << 10
@@ -57,20 +60,55 @@ func (m *Memory) Alloc(n int) []byte {
 func (m *Memory) take(size int) (block []byte, dirty int) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	for _, r := range m.byAge {
-		block, dirty = r.take(size)
-		if block != nil {
-			return block, dirty
+	for i := 0; ; i++ {
+		if i == len(m.byAge) {
+			m.addRegion(max(regionSize, roundUp(size, hugePage)))
 		}
+		block, dirty = m.byAge[i].take(size)
+		if block == nil {
+			continue
+		}
+		if dirty < size {
+			m.faultAhead(i)
+		}
+		return block, dirty
 	}
+}
+
+func (m *Memory) addRegion(size int) {
 	small := 0
 	if len(m.byAge) == 0 {
 		small = smallStart
 	}
-	r := newRegion(max(regionSize, roundUp(size, hugePage)), small)
+	r := newRegion(size, small)
 	i, _ := m.search(address(r.data))
 	m.byAge, m.byAddress = append(m.byAge, r), slices.Insert(m.byAddress, i, r)
-	return r.take(size)
+}
+
+// faultAhead has the pages faulted in that follow the used part of region i, even if they lie in the next region.
+// The first write to a huge page can take many milliseconds, and all groups grow their outcome tables at one moment.
+func (m *Memory) faultAhead(i int) {
+	r := m.byAge[i]
+	if r.touched <= r.small {
+		return
+	}
+	end := roundUp(r.touched, hugePage) + min(len(m.byAge), pagesAhead)*hugePage
+	populateSoon(r.prepare(end))
+	if end <= len(r.data) {
+		return
+	}
+	if i+1 == len(m.byAge) && !slices.ContainsFunc(m.byAge, (*region).empty) {
+		m.addRegion(regionSize)
+	}
+	if i+1 < len(m.byAge) {
+		populateSoon(m.byAge[i+1].prepare(end - len(r.data)))
+	}
+}
+
+func populateSoon(pages []byte) {
+	if len(pages) > 0 {
+		go populate(pages)
+	}
 }
 
 // Free takes back a block, exactly as Alloc returned it.

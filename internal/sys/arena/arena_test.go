@@ -83,3 +83,20 @@ func TestFreeingTwicePanics(t *testing.T) {
 	}()
 	m.Free(block)
 }
+
+func TestGrowthFindsItsPagesPreparedAlsoInANewRegion(t *testing.T) {
+	m := New()
+	for m.InUse() < pagesAhead*regionSize {
+		m.Alloc(hugePage / 2)
+	}
+	for range 2 * regionSize / hugePage {
+		m.Alloc(hugePage)
+		ahead := 0
+		for _, r := range m.byAge {
+			ahead += max(r.prepared-r.touched, 0)
+		}
+		if ahead != pagesAhead*hugePage {
+			t.Fatalf("with %d MiB in use, %d MiB are prepared", m.InUse()>>20, ahead>>20)
+		}
+	}
+}

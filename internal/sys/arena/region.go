@@ -14,12 +14,13 @@ import (
 //  2. No gap is larger than widest.
 //  3. Every byte from touched on is zero.
 type region struct {
-	mapping []byte
-	data    []byte // the part of it that is aligned to huge pages
-	gaps    []gap
-	widest  int
-	touched int
-	small   int // so many bytes at its start do not ask for huge pages
+	mapping  []byte
+	data     []byte // the part of it that is aligned to huge pages
+	gaps     []gap
+	widest   int
+	touched  int
+	prepared int // the pages before this are in memory, or have been asked for
+	small    int // so many bytes at its start do not ask for huge pages
 }
 
 type gap struct{ start, end int }
@@ -59,21 +60,18 @@ func (r *region) take(size int) (block []byte, dirty int) {
 			r.gaps = slices.Delete(r.gaps, i, i+1)
 		}
 		dirty = min(r.touched-g.start, size)
-		r.touch(g.start + size)
+		r.touched = max(r.touched, g.start+size)
 		return r.data[g.start:][:size], dirty
 	}
 	r.widest = widest
 	return nil, 0
 }
 
-// touch notes that the region is in use up to end. The first write to a huge
-// page can take milliseconds, so it has the next one faulted in meanwhile.
-func (r *region) touch(end int) {
-	next := roundUp(end, hugePage)
-	if end > r.small && next > roundUp(r.touched, hugePage) && next < len(r.data) {
-		go populate(r.data[next:][:hugePage])
-	}
-	r.touched = max(r.touched, end)
+// prepare returns the huge pages up to end that nothing has used, and that it has not returned before.
+func (r *region) prepare(end int) []byte {
+	from := max(r.prepared, roundUp(r.touched, hugePage))
+	r.prepared = max(from, min(end, len(r.data)))
+	return r.data[from:r.prepared]
 }
 
 // give turns a block back into a gap, joined with those beside it.
