@@ -23,19 +23,21 @@ var peakPace = reactor.Pace{Round: 500 * time.Microsecond, Intake: 3 * time.Mill
 // busyPace is for a node whose rounds would otherwise take much of a processor.
 var busyPace = reactor.Pace{Round: 250 * time.Microsecond, Intake: 3 * time.Millisecond, Share: time.Millisecond}
 
-// paces lists the pace for at least so many groups written to, commands taken and writes among those in a window, the slowest first.
+// paces lists the pace for at least so many groups written to, commands taken, writes among those, and
+// writes that peers have forwarded, all in a window. The slowest is first.
 // All periods are multiples of the shortest, so the rounds of nodes that choose differently still keep in step.
 var paces = []struct {
-	groups, commands, writes float64
+	groups, commands, writes, forwarded float64
 	reactor.Pace
 }{
-	{15, 500, 0, peakPace},
-	{3, 350, 10, peakPace},
-	{24, 0, 0, busyPace},
-	{3, 120, 10, busyPace},
-	{12, 0, 0, reactor.Pace{Round: 250 * time.Microsecond, Intake: time.Millisecond, Share: 500 * time.Microsecond}},
-	{0, 20, 0, reactor.Pace{Share: 500 * time.Microsecond}},
-	{0, 0, 0, reactor.Pace{}},
+	{15, 500, 0, 0, peakPace},
+	{3, 350, 10, 0, peakPace},
+	{3, 180, 10, 10, peakPace}, // each node that forwards would otherwise make an entry of its own; see journal 525
+	{24, 0, 0, 0, busyPace},
+	{3, 120, 10, 0, busyPace},
+	{12, 0, 0, 0, reactor.Pace{Round: 250 * time.Microsecond, Intake: time.Millisecond, Share: 500 * time.Microsecond}},
+	{0, 20, 0, 0, reactor.Pace{Share: 500 * time.Microsecond}},
+	{0, 0, 0, 0, reactor.Pace{}},
 }
 
 // A pacer chooses how long work gathers. What gathering saves is rounds of Raft, one for each
@@ -46,13 +48,14 @@ var paces = []struct {
 type pacer struct {
 	wrote  atomic.Uint64 // groupBits, since the window began
 	taken  atomic.Int64  // writes, likewise
+	given  atomic.Int64  // forwarded writes, likewise
 	skew   skew
 	period atomic.Int64 // see writePeriod
 
-	began                    time.Duration
-	groups, commands, writes float64 // in a window, of late
-	pace                     reactor.Pace
-	stretcher                stretcher
+	began                               time.Duration
+	groups, commands, writes, forwarded float64 // in a window, of late
+	pace                                reactor.Pace
+	stretcher                           stretcher
 }
 
 // note may be called by any goroutine.
@@ -67,6 +70,13 @@ func (p *pacer) noteCommands(shard, commands, writes int) {
 	p.skew.note(shard, commands)
 	if writes > 0 {
 		p.taken.Add(int64(writes))
+	}
+}
+
+// noteForwarded takes the writes that peers have forwarded to a shard's turn. Any goroutine may call it.
+func (p *pacer) noteForwarded(writes int) {
+	if writes > 0 {
+		p.given.Add(int64(writes))
 	}
 }
 
@@ -86,6 +96,7 @@ func (p *pacer) update(now time.Duration) (changed bool) {
 	weight := min(windows/smoothing, 1)
 	p.groups += weight * (float64(bits.OnesCount64(p.wrote.Swap(0)))/windows - p.groups)
 	p.writes += weight * (float64(p.taken.Swap(0))/windows - p.writes)
+	p.forwarded += weight * (float64(p.given.Swap(0))/windows - p.forwarded)
 	p.commands = p.skew.update(windows, weight)
 	p.began = now
 
@@ -110,7 +121,8 @@ func (p *pacer) choose() reactor.Pace {
 		if choice.Pace == p.pace {
 			needed = 0.75
 		}
-		if p.groups >= needed*choice.groups && p.commands >= needed*choice.commands && p.writes >= needed*choice.writes {
+		enoughWrites := p.writes >= needed*choice.writes && p.forwarded >= needed*choice.forwarded
+		if p.groups >= needed*choice.groups && p.commands >= needed*choice.commands && enoughWrites {
 			return choice.Pace
 		}
 	}

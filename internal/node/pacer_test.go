@@ -11,7 +11,7 @@ import (
 func TestOnlyWritesToManyGroupsAreMadeToWait(t *testing.T) {
 	var p pacer
 	var now time.Duration
-	commands, writes, shards := 0, 0, 10
+	commands, writes, forwarded, shards := 0, 0, 0, 10
 	write := func(groups cluster.GroupID, every time.Duration) reactor.Pace {
 		for range 100 {
 			var wrote groupBits
@@ -23,6 +23,7 @@ func TestOnlyWritesToManyGroupsAreMadeToWait(t *testing.T) {
 			for shard := range shards {
 				p.noteCommands(shard, commands/shards, writes/shards)
 			}
+			p.noteForwarded(forwarded)
 			p.update(now)
 		}
 		return p.pace
@@ -41,7 +42,15 @@ func TestOnlyWritesToManyGroupsAreMadeToWait(t *testing.T) {
 	if pace := write(4, time.Millisecond); pace != busyPace {
 		t.Errorf("a few groups with many writes have the pace %+v", pace)
 	}
-	commands = 400
+	commands = 120
+	if pace := write(20, time.Millisecond); pace != busyPace {
+		t.Errorf("a node whose clients write to leaders has the pace %+v", pace)
+	}
+	forwarded = 8
+	if pace := write(20, time.Millisecond); pace != peakPace {
+		t.Errorf("a node whose clients write through homes has the pace %+v", pace)
+	}
+	commands, forwarded = 400, 0
 	if pace := write(40, time.Millisecond); pace != peakPace {
 		t.Errorf("a busy node has the pace %+v", pace)
 	}

@@ -189,12 +189,17 @@ func (s *shard) look() time.Time {
 
 func (s *shard) deliver() {
 	s.gather()
+	forwarded := 0
 	for lane, messages := range s.mail.messages {
 		for i := range messages {
+			if f, ok := messages[i].Body.(*message.Forward); ok {
+				forwarded += len(f.Proposals)
+			}
 			s.host.Receive(&messages[i])
 		}
 		s.mail.messages[lane] = emptied(messages)
 	}
+	s.node.pacer.noteForwarded(forwarded)
 	for _, node := range s.mail.downs {
 		s.host.Down(node)
 	}
