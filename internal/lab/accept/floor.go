@@ -23,14 +23,17 @@ import (
 type floor struct {
 	Bare   load.Latencies `json:"bare"`   // each has the bytes of one operation
 	Loaded load.Latencies `json:"loaded"` // together they have the bytes and the packets of the sale, spread evenly
+
+	Packets float64 `json:"packets_per_s"` // that the servers answered, one by one, while all generators sent all that they could
 }
 
-// The floor's time has four equal stages. Each leaves its last quarter for late replies.
+// The floor's time has five equal stages. Each leaves its last quarter for late replies.
 const (
 	connectStage = iota
 	bareStage
 	loadedStage
-	linkStage // all servers send to their followers as fast as they can
+	packetStage // all generators send small packets as fast as they are answered
+	linkStage   // all servers send to their followers as fast as they can
 	stages
 )
 
@@ -41,6 +44,8 @@ func (r *Run) stage(n int) (start time.Time, length time.Duration) {
 const (
 	replicas   = 5
 	probeEvery = 500 * time.Microsecond // at each generator, or at each server if those are fewer
+
+	packetsInFlight = 64 // at each generator, at least; one to a connection, so that none share a packet
 
 	// About what an operation of the sale has on the wire.
 	valueBytes, plainBytes = 450, 50
@@ -78,15 +83,18 @@ func measureFloor(ctx context.Context, p *part, me int) error {
 	r, generators := p.run, len(p.fleet.Generators)
 	ctx, cancel := context.WithDeadline(ctx, r.nodesStart())
 	defer cancel()
-	conns, err := dialProbes(ctx, p, me, max(r.Connections/generators, len(p.fleet.Servers), p.workers()*min(len(p.fleet.Servers), r.Groups)))
-	if len(conns) == 0 {
+	usual := max(r.Connections/generators, len(p.fleet.Servers), p.workers()*min(len(p.fleet.Servers), r.Groups))
+	all, err := dialProbes(ctx, p, me, max(usual, packetsInFlight))
+	if len(all) == 0 {
 		return err
 	}
+	conns := all[:min(usual, len(all))]
 	every := max(probeEvery, probeEvery*time.Duration(generators)/time.Duration(len(p.fleet.Servers)))
 	f := &floor{Bare: sendProbes(ctx, r, bareStage, conns, every, 1)}
 	if r.Rate > 0 {
 		f.Loaded = sendProbes(ctx, r, loadedStage, conns, every, max(1, r.Rate/float64(generators)*every.Seconds()))
 	}
+	f.Packets = repeatProbe(ctx, r, packetStage, all, probe{Size: plainBytes, ReplySize: plainBytes})
 	p.note(event{Floor: f})
 	return err
 }
@@ -219,23 +227,28 @@ func await(ctx context.Context, c <-chan struct{}) bool {
 // fillLinks returns how many MB a second arrive at the followers together.
 func fillLinks(ctx context.Context, r *Run, followers []*probeConn) float64 {
 	const size, inFlight = 256 << 10, 8
-	start, length := r.stage(linkStage)
+	return repeatProbe(ctx, r, linkStage, slices.Repeat(followers, inFlight), probe{Size: size}) * size / 1e6
+}
+
+// repeatProbe keeps one probe open on each of conns for a stage, and returns how many are answered in a second.
+func repeatProbe(ctx context.Context, r *Run, stage int, conns []*probeConn, p probe) float64 {
+	start, length := r.stage(stage)
 	sleepUntil(ctx, start)
 	ctx, cancel := context.WithTimeout(ctx, length)
 	defer cancel()
-	var arrived atomic.Int64
+	var answered atomic.Int64
 	var senders sync.WaitGroup
-	for i := range inFlight * len(followers) {
+	for _, conn := range conns {
 		senders.Go(func() {
 			acks := make(chan struct{}, 1)
 			for ctx.Err() == nil {
-				followers[i%len(followers)].call(probe{Size: size}, func() { acks <- struct{}{} })
+				conn.call(p, func() { acks <- struct{}{} })
 				if await(ctx, acks) {
-					arrived.Add(size)
+					answered.Add(1)
 				}
 			}
 		})
 	}
 	senders.Wait()
-	return float64(arrived.Load()) / 1e6 / length.Seconds()
+	return float64(answered.Load()) / length.Seconds()
 }

@@ -142,7 +142,7 @@ func ParsePlan(text []byte, fleet *Fleet, start time.Time) (*Plan, error) {
 func (r *Run) fillIn() {
 	r.Name, r.Workload = cmp.Or(r.Name, "sale"), cmp.Or(r.Workload, load.FlashSale)
 	r.Keys, r.Groups, r.InFlight = cmp.Or(r.Keys, 2_000_000), cmp.Or(r.Groups, 64), cmp.Or(r.InFlight, 18_000)
-	r.Floor, r.Setup = cmp.Or(r.Floor, 12*time.Second), cmp.Or(r.Setup, 20*time.Second)
+	r.Floor, r.Setup = cmp.Or(r.Floor, 15*time.Second), cmp.Or(r.Setup, 20*time.Second)
 	r.Warmup, r.Length, r.Audit = cmp.Or(r.Warmup, 4*time.Second), cmp.Or(r.Length, 15*time.Second), cmp.Or(r.Audit, 6*time.Second)
 }
 

@@ -49,6 +49,7 @@ type Report struct {
 	FloorP99       impact.Millis `json:"floor_p99_ms"`
 	LoadedFloorP50 impact.Millis `json:"loaded_floor_p50_ms"`
 	LoadedFloorP99 impact.Millis `json:"loaded_floor_p99_ms"`
+	MostPackets    float64       `json:"most_packets_per_s"` // that a server took in and answered, on average
 
 	Phases     []Phase       `json:"phases"`
 	AtNodes    AtNodes       `json:"at_nodes"`
@@ -172,6 +173,7 @@ func (r *Report) addEvents(rec *records) {
 		if e.Floor != nil {
 			probes.Bare.Add(&e.Floor.Bare)
 			probes.Loaded.Add(&e.Floor.Loaded)
+			r.MostPackets += math.Round(e.Floor.Packets / float64(r.Servers))
 		}
 		if e.Problem != "" {
 			r.Problems = append(r.Problems, name+": "+e.Problem)

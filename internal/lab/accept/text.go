@@ -18,8 +18,8 @@ func (r *Report) Print(out io.Writer, details bool) {
 	fmt.Fprintf(w, "== %s: %d servers, %d generators, %s connections, %s keys, %s, %.0f s\n",
 		r.Run, r.Servers, r.Generators, load.Commas(r.Connections), load.Commas(r.Keys), r.Workload, r.Seconds)
 	fmt.Fprintf(w, "%s writes and %s reads a second; p50 %v ms, p99 %v ms\n", load.Commas(r.Writes), load.Commas(r.Reads), r.P50, r.P99)
-	fmt.Fprintf(w, "floor: p50 %v ms, p99 %v ms; with the sale's bytes and packets, p50 %v ms, p99 %v ms\n",
-		r.FloorP50, r.FloorP99, r.LoadedFloorP50, r.LoadedFloorP99)
+	fmt.Fprintf(w, "floor: p50 %v ms, p99 %v ms; with the sale's bytes and packets, p50 %v ms, p99 %v ms; a server answers %s packets a second at most\n",
+		r.FloorP50, r.FloorP99, r.LoadedFloorP50, r.LoadedFloorP99, load.Commas(r.MostPackets))
 
 	fmt.Fprintln(w, "\nleast/median/most\tbusy %\tstolen %\tin a second\tcores\tGB\tretransmits\ttimeouts\tpackets/s\tmost MB/s\tlink MB/s")
 	r.printMachines(w, details, (*MachineUsage).figures)
