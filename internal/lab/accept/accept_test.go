@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/client"
+	"github.com/tallyhoe/verdict/internal/lab/history"
 	"github.com/tallyhoe/verdict/internal/lab/impact"
 )
 
@@ -126,5 +127,27 @@ func TestTheArchivesLagIsItsWorstMomentInTheSale(t *testing.T) {
 		if got := archiveLag(run, events); got != want {
 			t.Errorf("got %v, want %v", got, want)
 		}
+	}
+}
+
+func TestAWriteIsDividedAtItsSlowestAttempt(t *testing.T) {
+	const ms = time.Millisecond
+	var w writeTimes
+	w.add(&history.Op{Return: int64(9 * ms), Answer: history.Committed, Held: &history.Part{From: 1 * ms, Until: 4 * ms}})
+	for i, want := range []float64{9, 1, 3, 5} {
+		if s := w.stages("a write")[i]; math.Round(float64(s.Typical)) != want {
+			t.Errorf("%s: got %v, want %v", s.Name, s.Typical, want)
+		}
+	}
+	w.add(&history.Op{Return: int64(ms), Answer: history.NotApplied})
+	if s := w.stages("a write")[0]; s.Slow.String() != "never" {
+		t.Errorf("with a refused write: got %v", s.Slow)
+	}
+}
+
+func TestAStageIsReadFromAHistogram(t *testing.T) {
+	m := metrics{`h_bucket{le="0.0008"}`: 50, `h_bucket{le="0.0016"}`: 99, `h_bucket{le="+Inf"}`: 100}
+	if s := m.stage("", "h", ""); s.Count != 100 || s.Typical.String() != "0.8" || s.Slow.String() != "1.6" {
+		t.Errorf("got %+v", s)
 	}
 }

@@ -52,6 +52,7 @@ type Report struct {
 	MostPackets    float64       `json:"most_packets_per_s"` // that a server took in and answered, on average
 
 	Phases     []Phase       `json:"phases"`
+	Stages     []Stage       `json:"stages"`
 	AtNodes    AtNodes       `json:"at_nodes"`
 	ArchiveLag impact.Millis `json:"archive_lag_ms,omitempty"` // the most that the loss of all servers could have cost
 
@@ -135,6 +136,7 @@ func newReport(rec *records) *Report {
 			r.Problems = append(r.Problems, err.Error())
 		}
 	}
+	r.Stages = requestStages(rec, r.Faults)
 	r.judge()
 	return r
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"path/filepath"
 	"slices"
 	"time"
@@ -27,6 +28,10 @@ type FaultReport struct {
 	Victims []string `json:"victims,omitempty"`
 	Led     int      `json:"groups_led"` // by the victims
 	Span
+
+	// From the fault's start until the first, and the last, of the victims' groups had another leader.
+	FirstElected impact.Millis `json:"first_elected_ms,omitempty"`
+	LastElected  impact.Millis `json:"last_elected_ms,omitempty"`
 
 	// The p99 of writes to the groups that no victim led, if the fault was aimed at leaders.
 	OthersBefore impact.Millis `json:"others_p99_before_ms,omitempty"`
@@ -65,6 +70,14 @@ func newFaultReport(rec *records, s sale, index int) FaultReport {
 		}
 	}
 	f.Led = len(hit)
+	waiting := maps.Clone(hit)
+	for _, e := range s.electionsBetween(plan.At, to) {
+		if waiting[e.Group] && !slices.Contains(f.Victims, e.winner) {
+			delete(waiting, e.Group)
+			f.LastElected = impact.MillisOf(e.Time.Sub(s.Start) - plan.At)
+			f.FirstElected = cmp.Or(f.FirstElected, f.LastElected)
+		}
+	}
 	if plan.Leaders > 0 {
 		f.OthersBefore, f.OthersDuring = s.p99Without(hit, from-baseline, from), s.p99Without(hit, plan.At, plan.At+plan.For)
 	}

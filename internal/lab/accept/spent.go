@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"time"
@@ -109,13 +108,7 @@ type AtNodes struct {
 }
 
 func atNodes(rec *records) AtNodes {
-	grown := map[string]float64{}
-	for _, name := range rec.servers() {
-		first, usual := readMetrics(filepath.Join(rec.dirs[name], firstMetrics)), readMetrics(filepath.Join(rec.dirs[name], usualMetrics))
-		for series, then := range first {
-			grown[series] += max(usual[series]-then, 0)
-		}
-	}
+	grown := grownMetrics(rec)
 	mean := func(histogram, labels string) impact.Millis {
 		return impact.Millis(1000 * grown[histogram+"_sum"+labels] / max(grown[histogram+"_count"+labels], 1))
 	}

@@ -24,6 +24,7 @@ func (r *Report) Print(out io.Writer, details bool) {
 	fmt.Fprintln(w, "\nleast/median/most\tbusy %\tstolen %\tin a second\tcores\tGB\tretransmits\ttimeouts\tpackets/s\tmost MB/s\tlink MB/s")
 	r.printMachines(w, details, (*MachineUsage).figures)
 	r.printSpent(w, details)
+	r.printStages(w)
 
 	fmt.Fprintln(w, "\nms, write/read\tat s\tdone\tp50\tp99\tslowest\tverdict\trefused\tsent late\telections")
 	r.Usual.print(w, "no fault")
