@@ -478,3 +478,24 @@ func TestAnArchiveThatHasLostFilesGetsANewBase(t *testing.T) {
 	a.kill()
 	same(t, o.restoreArchive(dir).served("GET", "seat"), "ann")
 }
+
+func TestARestoreSaysWhereItsArchiveEnds(t *testing.T) {
+	t.Parallel()
+	untimed(t)
+	o, dir := operate(t, local.Config{Nodes: 1, Groups: 1}), t.TempDir()
+	dial(t, o.Addrs()[0]).store("{gig}:A1", "ann")
+	a := o.archive(dir)
+	a.catchUp()
+	a.kill()
+	o.Close()
+	last, err := archiver.Replay(bounded(t), archiver.Folder(dir), time.Time{})
+	must(t, err)
+	n := newLoneNode(t)
+	n.start(t)
+	for _, flags := range [][]string{{"--tag", "gig"}, {"--addr", n.addr, "--beside-old", "--json"}} {
+		_, said, err := pipeThrough(t, nil, append([]string{"restore", dir}, flags...)...)
+		if err != nil || !strings.Contains(said, "the archive ends at "+archiver.FormatTime(last.Cut.Asked)) {
+			t.Errorf("with %v, it ended with %v: %s", flags, err, said)
+		}
+	}
+}

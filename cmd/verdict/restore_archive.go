@@ -42,13 +42,23 @@ func addRestoreFlags(cmd *cobra.Command) *restoreChoice {
 	return c
 }
 
-// replay returns the chosen cut as a backup.
-func (c *restoreChoice) replay(ctx context.Context, r remote, place string, notes io.Writer) (io.ReadCloser, error) {
+// choose finds the cut. It says where an archive ends, since only the operator can know whether it should go further.
+func (c *restoreChoice) choose(ctx context.Context, place string, notes io.Writer) (*archiver.Point, error) {
 	store, err := archiver.OpenStore(place)
 	if err != nil {
 		return nil, err
 	}
 	point, err := archiver.Choose(ctx, store, c.until)
+	if err == nil && c.until.IsZero() {
+		fmt.Fprintf(notes, "verdict: the archive ends at %s, %v ago. Any later writes are not restored; if the cluster took some, look for newer files\n",
+			archiver.FormatTime(point.Asked.UnixMilli()), max(time.Since(point.Asked), 0).Round(time.Second))
+	}
+	return point, err
+}
+
+// replay returns the chosen cut as a backup.
+func (c *restoreChoice) replay(ctx context.Context, r remote, place string, notes io.Writer) (io.ReadCloser, error) {
+	point, err := c.choose(ctx, place, notes)
 	if err != nil {
 		return nil, err
 	}

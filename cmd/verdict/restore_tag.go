@@ -62,11 +62,11 @@ func refuseFoundingFlags(cmd *cobra.Command) (err error) {
 
 func extractFrom(cmd *cobra.Command, path string, choice *restoreChoice, x *bulk.Extract) (backup.Header, error) {
 	if archiver.IsArchive(path) {
-		store, err := archiver.OpenStore(path)
+		point, err := choice.choose(cmd.Context(), path, cmd.ErrOrStderr())
 		if err != nil {
 			return backup.Header{}, err
 		}
-		replayed, err := archiver.Replay(cmd.Context(), store, choice.until)
+		replayed, err := point.Replay(cmd.Context())
 		if err != nil {
 			return backup.Header{}, err
 		}

@@ -41,7 +41,8 @@ type catalog struct {
 	store    Store
 	segments []uint64          // in order
 	bases    map[string]uint64 // the first segment that each needs
-	blind    bool              // the store has segments, and its listing showed none
+	reaches  []reach
+	blind    bool // the store has segments, and its listing showed none
 }
 
 // list also asks by name for the segments after the last that is listed, since a listing may lag.
@@ -57,6 +58,10 @@ func list(ctx context.Context, store Store) (*catalog, error) {
 			c.segments = append(c.segments, n)
 		} else if match := basePattern.FindStringSubmatch(name); match != nil {
 			c.bases[name], _ = strconv.ParseUint(match[1], 10, 64)
+		} else if match := reachPattern.FindStringSubmatch(name); match != nil {
+			n, _ := strconv.ParseUint(match[1], 10, 64)
+			sealed, _ := strconv.ParseInt(match[2], 10, 64)
+			c.reaches = append(c.reaches, reach{n, sealed})
 		}
 	}
 	slices.Sort(c.segments)

@@ -18,14 +18,15 @@ import (
 // A Point is a cut that has been chosen for a replay.
 type Point struct {
 	Cluster string
-	Addrs   []string // that its nodes had then, or at the archive's end
+	Addrs   []string  // that its nodes had then, or at the archive's end
+	Asked   time.Time // every write that was acknowledged before this is in the cut
 
 	store Store
 	last  *segment // which names the cut
 }
 
 // Choose returns the last cut that was found by until, or the last of all if that is zero.
-// It refuses a cut that is far short of that time, or of the archive's last entries.
+// It refuses a cut that is far short of that time, or of the archive's latest file.
 func Choose(ctx context.Context, store Store, until time.Time) (*Point, error) {
 	c, err := list(ctx, store)
 	if err != nil {
@@ -44,6 +45,11 @@ func Choose(ctx context.Context, store Store, until time.Time) (*Point, error) {
 	if err := found.checkReach(until); err != nil {
 		return nil, err
 	}
+	if until.IsZero() {
+		if err := c.checkEnd(ctx, found); err != nil {
+			return nil, err
+		}
+	}
 	last, err := readSegment(ctx, store, found.Cut.To) // a later segment may have later settings
 	if err != nil {
 		return nil, err
@@ -53,7 +59,7 @@ func Choose(ctx context.Context, store Store, until time.Time) (*Point, error) {
 		addrs = slices.Concat(addrs, end.Addrs)
 	}
 	slices.Sort(addrs)
-	return &Point{last.Cluster, slices.Compact(addrs), store, last}, nil
+	return &Point{last.Cluster, slices.Compact(addrs), time.UnixMilli(last.Cut.Asked), store, last}, nil
 }
 
 // checkReach fails if h's cut is far short of until or, if that is zero, of h's own entries.
@@ -88,7 +94,7 @@ func (p *Point) Replay(ctx context.Context) (*Replayed, error) {
 	if err := r.applySegments(ctx, store, last); err != nil {
 		return nil, err
 	}
-	r.Header.Began, r.Header.Settings, r.Header.Cut, r.Header.Apart = time.UnixMilli(r.Cut.Asked).UTC(), last.Settings, r.Cut.Tails, ""
+	r.Header.Began, r.Header.Settings, r.Header.Cut, r.Header.Apart = p.Asked.UTC(), last.Settings, r.Cut.Tails, ""
 	r.Header.Layout, r.Header.Addrs = *cmp.Or(last.Layout, &r.Header.Layout), p.Addrs
 	return r, nil
 }

@@ -1,11 +1,12 @@
 // Package archiver keeps a continuous backup of a cluster in a folder or a bucket, and restores from one.
 // It is a client of the nodes. Package archive makes its decisions.
 //
-// An archive has two kinds of file. Neither is ever changed, and each is created only if its name is free.
+// An archive has three kinds of file. None is ever changed, and each is created only if its name is free.
 //
 //	segment-000000000007        what the groups have applied since segment 6
 //	base-000000000007-RANDOM    a backup without a cut, which needs no segment before 7; see package backup
 //	                            or a patch: one group of such a backup, without the header
+//	reach-000000000007-MILLIS   empty; it says that segment 7 was stored, and when
 //
 //	segment = "VARC"  version:4  zstd(body, in any number of frames)  sum:32
 //	body    = length:4  header  run...

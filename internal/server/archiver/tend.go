@@ -12,17 +12,18 @@ import (
 
 var errUnlisted = errors.New("the store's listing shows none of the files that it holds, so nothing could be pruned")
 
-// tend lists the store, fails if that lacks a file which further cuts need, and prunes.
+// tend lists the store, fails if that lacks a file which further cuts need, marks its reach, and prunes.
 // It prunes also while no segment can be stored, since the store may be full.
 func (s *session) tend(ctx context.Context) error {
 	listing, pruning := trouble{Logger: s.Logger, what: "listing the archive"}, trouble{Logger: s.Logger, what: "pruning"}
+	marking := trouble{Logger: s.Logger, what: "marking how far the archive reaches"}
 	var pruned time.Time
 	for wait := time.Duration(0); sleep.For(ctx, wait); {
-		var head archive.Head
+		var head header
 		var owns, stuck, dated bool
 		var now clock
 		s.with(func(*archive.Recorder) {
-			head, owns, stuck, now, dated = s.stored.Head, s.owns, s.stuck, s.clock, s.tellsTime(s.clock)
+			head, owns, stuck, now, dated = s.stored.header, s.owns, s.stuck, s.clock, s.tellsTime(s.clock)
 		})
 		if !owns && !stuck { // it may be about to stand by
 			wait = s.pace() / readsPerCut
@@ -31,7 +32,7 @@ func (s *session) tend(ctx context.Context) error {
 		began := time.Now()
 		c, err := list(ctx, s.Store)
 		if err == nil && owns {
-			err = c.confirm(ctx, head)
+			err = c.confirm(ctx, head.Head)
 		}
 		if errors.Is(err, errLost) {
 			return err
@@ -43,6 +44,9 @@ func (s *session) tend(ctx context.Context) error {
 		}
 		if err := listing.note(ctx, err); err != nil {
 			return err
+		}
+		if err == nil && owns && !stuck {
+			_ = marking.note(ctx, c.markReach(ctx, &head)) // cuts can go on without it
 		}
 		if err == nil && dated && (stuck || time.Since(pruned) >= s.Keep/100) {
 			// History goes only once both this machine's clock and the cluster's say that it is old.

@@ -39,6 +39,12 @@ func newScanner(in io.Reader) (*scanner, error) {
 	return s, err
 }
 
+// ReadHeader reads only the beginning of a backup.
+func ReadHeader(in io.Reader) (Header, error) {
+	s, err := newScanner(in)
+	return s.Header, err
+}
+
 func (s *scanner) Read(b []byte) (int, error) {
 	n, err := s.in.Read(b)
 	s.Bytes += int64(n)
