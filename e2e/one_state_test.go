@@ -226,16 +226,8 @@ func TestAClusterOfLevel11WhoseReplicasDifferUpgradesWithoutALoss(t *testing.T) 
 }
 
 func TestAClusterOfLevel11LeavesNoNodeToGuessWhileTheOthersAreSilent(t *testing.T) {
-	if *levelElevenRelease == "" {
-		t.Skip("it needs -level-11-release")
-	}
-	t.Parallel()
-	o := operate(t, local.Config{Nodes: 3, Groups: 1, NodeBinary: *levelElevenRelease})
-	leader, others := roles(t, o.Cluster, "{t}")
-	c, n := dial(t, leader.Addr), others[0]
-	fillUnevenly(c, o.Nodes()...)
-	sold := scanAndSell(c, "seat")
-	o.expectOneState()
+	o, leader, others, sold := withAmbiguousLogs(t)
+	n := others[0]
 	must(t, n.Stop(bounded(t)))
 	leader.Pause()
 	others[1].Pause()

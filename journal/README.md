@@ -354,3 +354,5 @@ Models wrote and checked all of it. An entry describes the code of its time, and
 - [497. What the fixes cost, and what their testers found](497-what-the-fixes-cost-and-what-their-testers-found.md)
 - [501. A crowd waits its turn](501-a-crowd-waits-its-turn.md)
 - [515. One home, whatever happens](515-one-home-whatever-happens.md)
+- [535. An archive without its last files](535-an-archive-without-its-last-files.md)
+- [536. A guess is withheld](536-a-guess-is-withheld.md)

@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -45,6 +46,10 @@ The answer is for this moment and for one node or zone. It reserves nothing.`,
 				fmt.Fprintf(cmd.OutOrStdout(), "every group would go on serving without %s\n", subject)
 			}
 			printMajorities(cmd.OutOrStdout(), answer.Majorities)
+		}
+		if len(answer.Guessers) > 0 {
+			return fmt.Errorf("%s may lose writes without %s; first restart %s, one at a time, which have guessed at entries of the earlier release",
+				placement.GroupNames(answer.Groups), subject, strings.Join(answer.Guessers, ", "))
 		}
 		if !answer.CanStop {
 			return fmt.Errorf("%s would not serve without %s; 'verdict status' shows who is down or lagging", placement.GroupNames(answer.Groups), subject)

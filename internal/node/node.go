@@ -72,6 +72,7 @@ type Config struct {
 
 	Frozen  []cluster.GroupID // see [Node.Freeze]
 	Stopped []cluster.GroupID // see [host.Host.SetAside]
+	Guessed []cluster.GroupID // see [world.World.Guessed]
 
 	Canvass func() (ended func() bool) // see [world.World.Canvass]
 

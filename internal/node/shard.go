@@ -92,7 +92,7 @@ func newShard(n *Node, index int, settings world.Settings, groups []cluster.Grou
 	s.task = n.loops.NewTask(reactor.Work, s.turn)
 	s.task.KeepThreadWhileBusy()
 	s.world = &world.World{
-		Settings: settings, Now: world.Now{Boot: uptime.Boot()}, Canvass: n.cfg.Canvass,
+		Settings: settings, Now: world.Now{Boot: uptime.Boot()}, Canvass: n.cfg.Canvass, Guessed: n.cfg.Guessed,
 		Health: new(health.Monitor), Disk: &s.disk, Memory: n.cfg.Memory, Log: n.cfg.Logger, Fetches: &n.fetches, LargeWrites: &n.large, Feeds: &n.feeds, Heavy: n.heavy,
 		ScriptLimits: n.scriptLimits(),
 		Go:           func(work func()) world.Task { return n.startTask(s.task, work) }, Buffer: heap.Buffer,

@@ -5,7 +5,6 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/core/message"
 	"github.com/tallyhoe/verdict/internal/core/placement"
-	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
@@ -13,7 +12,7 @@ import (
 func reportOnGroup7(node cluster.NodeID, r placement.Replica, guessed ...cluster.GroupID) report {
 	r.Group, r.Term = 7, 2
 	r.Members.List = []cluster.Member{{Replica: 1, Node: 1}, {Replica: 2, Node: 2}, {Replica: 3, Node: 3}}
-	return report{Report: placement.Report{Node: node, Replicas: []placement.Replica{r}}, Guessed: guessed}
+	return report{Report: placement.Report{Node: node, Replicas: []placement.Replica{r}, Guessed: guessed}}
 }
 
 // The leader, node 1, has missed nobody yet.
@@ -28,6 +27,7 @@ func TestWhoServesAGroupWithoutAStartingNode(t *testing.T) {
 		"both others":              {[]report{leader, follower}, true, true},
 		"the follower starts too":  {[]report{leader, {}}, false, true},
 		"the follower is blank":    {[]report{leader, reportOnGroup7(2, placement.Replica{Doubt: message.Doubt{Nonce: 1, Blank: true}})}, false, true},
+		"the follower has guessed": {[]report{leader, reportOnGroup7(2, placement.Replica{}, 7)}, true, true},
 		"no leader yet":            {[]report{{}, follower}, false, true},
 		"the only one has guessed": {[]report{{}, reportOnGroup7(2, placement.Replica{}, 7)}, false, false},
 		"the only one has stopped": {[]report{{}, stopped}, false, false},
@@ -40,9 +40,28 @@ func TestWhoServesAGroupWithoutAStartingNode(t *testing.T) {
 }
 
 func TestAGuessIsNotCopiedForTheTruth(t *testing.T) {
-	open := mark.OpenBug(t, "up11-3", "would copy")
 	leader := reportOnGroup7(1, placement.Replica{Leading: true, Healthy: []cluster.NodeID{2}}, 7)
 	if serves, _ := holdersOf(7, []report{leader, reportOnGroup7(2, placement.Replica{}, 7)}); serves {
-		open.Errorf("a starting node would copy their guess, and give no warning")
+		t.Errorf("a starting node would copy their guess, and give no warning")
+	}
+}
+
+// Node 3 has guessed, and so has node 1.
+func TestAGuessIsAcceptedOnlyIfNobodyCanKnowBetter(t *testing.T) {
+	guesser, accepter := reportOnGroup7(1, placement.Replica{}, 7), reportOnGroup7(1, placement.Replica{})
+	accepter.Accepted = []cluster.GroupID{7}
+	for name, c := range map[string]struct {
+		reports []report
+		want    bool
+	}{
+		"node 2 knows":        {[]report{guesser, reportOnGroup7(2, placement.Replica{})}, false},
+		"node 2 is down":      {[]report{guesser, {}}, false},
+		"node 2 has guessed":  {[]report{guesser, reportOnGroup7(2, placement.Replica{}, 7)}, true},
+		"node 2 is blank":     {[]report{guesser, reportOnGroup7(2, placement.Replica{Doubt: message.Doubt{Nonce: 1, Blank: true}})}, true},
+		"node 1 has accepted": {[]report{accepter, {}}, true},
+	} {
+		if got := nobodyKnows(7, 3, guesser.Replicas[0].Members, c.reports); got != c.want {
+			t.Errorf("%s: got %v", name, got)
+		}
 	}
 }

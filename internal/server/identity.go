@@ -19,8 +19,10 @@ type identity struct {
 	admitted chan struct{} // closed once self and the server's [member] are set
 	stopping atomic.Bool
 	allowed  atomic.Pointer[allowance]
-	guessed  atomic.Pointer[[]cluster.GroupID] // see [server.servedByOthers]
+	guessed  atomic.Pointer[guesses] // which the [guessKeeper] changes too
 }
+
+func (me *identity) guesses() guesses { return *cmp.Or(me.guessed.Load(), new(guesses)) }
 
 func (me *identity) isMember() bool {
 	select {

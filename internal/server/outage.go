@@ -136,6 +136,8 @@ type StopAnswer struct {
 	CanStop bool              `json:"can_stop"`
 	Groups  []cluster.GroupID `json:"groups"` // that would not serve without it
 
+	Guessers []string `json:"guessers,omitempty"` // the nodes that withhold guesses at some of those groups, and need its copy
+
 	Majorities []placement.ZoneMajority `json:"zone_majorities,omitempty"`
 }
 
@@ -158,7 +160,9 @@ func (in *inspector) canStopNow(ctx context.Context, req StopRequest) (StopAnswe
 	}
 	v := placement.See(m, reports)
 	groups := placement.GroupsThatNeed(m, v, nodes...)
-	return StopAnswer{req.Node, req.Zone, len(groups) == 0, append([]cluster.GroupID{}, groups...), placement.ZoneMajorities(m, v)}, nil
+	guessed, guessers := placement.GuessesThatNeed(m, v, nodes...)
+	groups = slices.Compact(slices.Sorted(slices.Values(append(groups, guessed...))))
+	return StopAnswer{req.Node, req.Zone, len(groups) == 0, append([]cluster.GroupID{}, groups...), namesOf(m, guessers), placement.ZoneMajorities(m, v)}, nil
 }
 
 func (req StopRequest) nodes(m *cluster.Map) ([]cluster.NodeID, error) {

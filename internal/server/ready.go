@@ -31,6 +31,9 @@ func (s *server) Ready() (remark string, err error) {
 	if s.frozen.salvageBegun() {
 		return "", errors.New("the cluster is being salvaged")
 	}
+	if withheld := s.guesses().withheld; len(withheld) > 0 {
+		return "", errors.New(withheldAdvice(withheld))
+	}
 	// A disk that is only nearly full still counts towards a majority.
 	if err := s.node.Trouble(); err != nil && !errors.Is(err, store.ErrFull) {
 		return "", err

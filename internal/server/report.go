@@ -24,7 +24,7 @@ type report struct {
 	Version     uint64 `json:"version"` // of its map
 	Incarnation uint64 `json:"incarnation,omitempty"`
 
-	Guessed []cluster.GroupID `json:"guessed,omitempty"` // its start has guessed at their entries of level 11
+	Accepted []cluster.GroupID `json:"accepted_guesses,omitempty"` // it has guessed at their entries of level 11, and uses the result
 }
 
 type reportRequest struct {
@@ -75,9 +75,8 @@ func (rp *reporter) report(_ context.Context, req reportRequest) (report, error)
 		rp.node.SetSuccessors(req.Successors)
 	}
 	r := report{Report: placement.Report{Node: rp.self, Stopping: rp.stopping.Load()}, Version: rp.cached().Version, Incarnation: rp.listing().Incarnation}
-	if guessed := rp.guessed.Load(); guessed != nil {
-		r.Guessed = *guessed
-	}
+	guesses := rp.guesses()
+	r.Guessed, r.Accepted = guesses.withheld, guesses.accepted
 	r.Settings, r.Neighbours = rp.settings().Version, rp.node.Neighbours()
 	r.Callers = rp.callers.list(rp.cached(), r.Neighbours)
 	if err := rp.node.Trouble(); err != nil {

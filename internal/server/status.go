@@ -74,7 +74,7 @@ type GroupStatus struct {
 	Voters   []string        `json:"voters"`
 	Learners []string        `json:"learners"`
 	Intended []string        `json:"intended"`
-	Lagging  []string        `json:"lagging"` // members that the leader finds down, rejoining or behind
+	Lagging  []string        `json:"lagging"` // members that the leader finds down, rejoining or behind, or that withhold a guess
 	Down     []string        `json:"down"`    // members whose nodes did not answer
 	Epoch    uint64          `json:"epoch"`   // the index of the last membership change
 	Keys     int64           `json:"keys"`
@@ -156,11 +156,12 @@ func groupStatus(m *cluster.Map, v placement.View, g cluster.GroupID) GroupStatu
 		slices.Sort(ids)
 		return namesOf(m, ids)
 	}
+	lags := func(x cluster.Member) bool { return seen.Leader != 0 && !seen.Healthy(x.Node) || v.Guessed(g, x.Node) }
 	return GroupStatus{
 		ID: g, Term: seen.Term, Leader: placement.NodeName(m, seen.Leader), Epoch: seen.Members.Epoch, Keys: seen.Lead.Keys,
 		Voters:   members(func(x cluster.Member) bool { return !x.Learner }),
 		Learners: members(func(x cluster.Member) bool { return x.Learner }),
-		Lagging:  members(func(x cluster.Member) bool { return seen.Leader != 0 && !seen.Healthy(x.Node) }),
+		Lagging:  members(lags),
 		Down:     members(func(x cluster.Member) bool { _, up := v.Report(x.Node); return !up }),
 		Intended: namesOf(m, m.Group(g).Intended),
 

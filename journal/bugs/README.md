@@ -717,7 +717,7 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [cart11-4. A refund that came while a cart's record was deleted is never made](cart11-4-a-refund-of-a-deleted-record-is-dropped.md)
 - [up11-1. Two replicas set themselves aside, and the group was down for good](up11-1-two-replicas-set-themselves-aside.md)
 - [up11-2. A restart during the fetch brought the guess back](up11-2-a-restart-brought-a-guess-back.md)
-- [up11-3. A node guessed too soon, and right replicas copied it](up11-3-right-replicas-copied-a-guess.md) **open**
+- [up11-3. A node guessed too soon, and right replicas copied it](up11-3-right-replicas-copied-a-guess.md)
 - [up11-4. `finalize` skipped its comparison if a node was briefly silent](up11-4-finalize-skipped-its-comparison.md)
 - [door11-1. ioredis's adapter took any `INFO` to mean that there is no tag](door11-1-any-info-meant-no-tag.md)
 - [door11-2. A package that had not reached its proxy gave a bare ID](door11-2-an-unlearned-tag-meant-none.md)
@@ -726,3 +726,4 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [door11-5. `ONCE id{tag}` got a plain `ERR`, though its write had committed](door11-5-once-refused-a-tagged-id-plainly.md)
 - [nohup-1. A test inherited an ignored hang-up](nohup-1-a-test-inherited-an-ignored-hang-up.md)
 - [surge-4. `SlowestAttempt` timed attempts that were never sent](surge-4-unsent-attempts-were-timed.md)
+- [tail-1. An archive without its last files restored with 0](tail-1-an-archive-without-its-last-files.md) **limit**

@@ -38,6 +38,7 @@ type Source struct {
 	Log       Log
 	LogBudget int    // bytes
 	Leads     uint64 // the term that the replica leads, or 0
+	LogOnly   bool   // its state must not be copied
 }
 
 // A Sender serves the fetches that come to one replica.
@@ -104,7 +105,7 @@ func (s *Sender) Fetch(src Source, from cluster.NodeID, f *message.Fetch) {
 		next: message.Chunk{Request: f.Request, Transfer: s.w.Nonce(), Meta: src.SnapshotMeta(f.From)},
 	}
 	switch {
-	case !s.canServe(src, f):
+	case !s.canServe(src, f), src.LogOnly && f.After < src.Log.Base():
 		s.refuse(t)
 		return
 	case f.After >= src.Log.Base():

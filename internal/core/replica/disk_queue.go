@@ -8,10 +8,12 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/core/disk"
 	"github.com/tallyhoe/verdict/internal/core/world"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
 // A diskQueue holds the messages that must wait for the disk, and judges the disk by how long they wait.
 type diskQueue struct {
+	group  cluster.GroupID
 	w      *world.World
 	writes []write       // oldest first
 	commit uint64        // the commit index last written
@@ -99,7 +101,9 @@ func (q *diskQueue) outrun(commit uint64) bool {
 	return false
 }
 
-func (q *diskQueue) unfit() bool { return q.w.Unfit || q.stalled() }
+func (q *diskQueue) unfit() bool {
+	return q.w.Unfit || q.stalled() || slices.Contains(q.w.Guessed, q.group)
+}
 
 // voterWriteTime returns how long another voter's write may take. This replica's latest may have found
 // its disk idle. Another's may wait for one batch and be part of the next, and each can take two syncs.

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"github.com/tallyhoe/verdict/internal/core/disk"
 	"github.com/tallyhoe/verdict/internal/core/grouptime"
 	"github.com/tallyhoe/verdict/internal/core/machine"
@@ -21,6 +23,9 @@ type view struct {
 }
 
 func (r *Replica) view() view { return view{r.w, r.group, r.id, &r.state, &r.log, &r.sm, &r.self} }
+
+// guessed reports whether the state must not be used; see [world.World.Guessed].
+func (v view) guessed() bool { return slices.Contains(v.w.Guessed, v.group) }
 
 // progress returns what the replica sees of its group's service under leader, which is 0 if there is none.
 func (v view) progress(leader cluster.ReplicaID) grouptime.Progress {

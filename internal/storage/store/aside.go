@@ -203,7 +203,7 @@ func (r *recovery) mistrustGuesses() {
 		}
 		// A log that an earlier start has set aside would come back, and be replayed, only later.
 		mayGuessLater := found[g].Head.Aside != 0 && l.state.RowsLoaded() && l.state.Rules().Level < cluster.MemberChargeLevel
-		if mayGuessLater || l.played.replay != nil && l.played.replay.Ambiguous() {
+		if mayGuessLater || slices.Contains(r.opts.Guessed, g) || l.played.replay != nil && l.played.replay.Ambiguous() {
 			groups = append(groups, g)
 		}
 	}

@@ -77,6 +77,7 @@ type Options struct {
 	// HeldElsewhere, if set, is given the groups whose replay has met an ambiguous entry. It returns those that serve without this
 	// node. Their replicas are set aside like ones that cannot be read, and so get their data from a replica that did not have to guess.
 	HeldElsewhere func([]cluster.GroupID) []cluster.GroupID
+	Guessed       []cluster.GroupID // it is given these too: an earlier start has guessed at them, and may have saved that
 }
 
 // A Replica is what a Store holds of one group at a start.
