@@ -8,6 +8,6 @@
 
 **Fix.** An `EXEC` without `MULTI` leaves no ID open, since no resend of its pipeline can run it.
 
-**What remains.** A transaction whose commands were all refused for its connection's state may run on another connection, so the close still guards its order.
+A transaction whose commands were all refused for its connection's state was mended [later](door11-4-two-needless-refusals.md).
 
 **Test.** TestAnExecWithoutMultiHoldsUpNoLaterWrite.

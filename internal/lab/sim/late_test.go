@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/core/message"
 	"github.com/tallyhoe/verdict/internal/lab/history"
+	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/lease"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
@@ -122,6 +123,26 @@ func TestAPlainWriteOutlastsAFailover(t *testing.T) {
 		for _, c := range []*call{s.plain(s.a, s.incr(0)), s.plain(s.b, s.incr(0)), s.plain(s.outsider, s.incr(0))} {
 			s.expect(c, outcome.Committed)
 		}
+	})
+}
+
+// The origin is stopped between its look at the client and its write to the leader, and the client closes meanwhile.
+func TestACloseRecallsAWriteThatItsNodeHasJustJudged(t *testing.T) {
+	tell(mark.OpenBug(t, "late10-5", "the write is recalled"), 3, func(s *stage) {
+		s.warm(s.outsider)
+		deliver := intercept[*message.Forward](s, s.outsider, s.leader)
+		j := s.set(0, key(0, 0), "late")
+		j.id = outcome.ID{}
+		c := newCall(j, history.Plain, 0)
+		c.sender.stays = 2 * lease.Beat
+		s.send(s.outsider, c, nil)
+		s.moment()
+		resume := s.outsider.pause()
+		s.pass(lease.Bound / 2)
+		resume()
+		deliver()
+		s.within(20*timeout, c.String()+" is answered", c.answered)
+		s.must(!c.committed(), "the write is recalled")
 	})
 }
 

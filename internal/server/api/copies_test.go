@@ -133,6 +133,21 @@ func TestAnExecWithoutMultiHoldsUpNoLaterWrite(t *testing.T) {
 	c.expect("PING", "PONG")
 }
 
+func TestATransactionThatOnlyItsConnectionRefusedIsCancelledBeforeTheNextWrite(t *testing.T) {
+	t.Parallel()
+	r := start(t)
+	c, again := r.dial(), r.dial()
+	transaction := []string{"MULTI", "SET k held", "ONCE " + testID(1) + " EXEC"}
+	c.do("SELECT 1")
+	c.send(transaction...)
+	c.want("OK", "-…", "-EXECABORT …")
+	c.expect("SELECT 0", "OK")
+	c.expect("SET k sold", "OK")
+	again.send(transaction...)
+	again.want("OK", "QUEUED", "-NOTAPPLIED cancelled")
+	c.expect("GET k", "sold")
+}
+
 func TestAConnectionEndsRatherThanWriteBehindAnIDThatIsAhead(t *testing.T) {
 	t.Parallel()
 	r := start(t)

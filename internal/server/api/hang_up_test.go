@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/lease"
 	"github.com/tallyhoe/verdict/internal/model/request"
@@ -155,6 +156,21 @@ func TestWritesBeforeAHalfCloseKeepTheirWholeLease(t *testing.T) {
 
 func TestAnIdleClientWithTLSMayEndItsInputRightBehindAWrite(t *testing.T) {
 	t.Parallel()
+	if !leaseOutlastsEndOfTLS(t, 0) {
+		t.Error("the write is late")
+	}
+}
+
+func TestATickBeforeTheReadDoesNotMakeAnIdleClientsWriteLate(t *testing.T) {
+	open := mark.OpenBug(t, "door11-4", "the write is late")
+	t.Parallel()
+	if !leaseOutlastsEndOfTLS(t, time.Millisecond) {
+		open.Error("the write is late")
+	}
+}
+
+// leaseOutlastsEndOfTLS has an idle client send a write and end its input. Both then wait so long to be read.
+func leaseOutlastsEndOfTLS(t *testing.T, unread time.Duration) (kept bool) {
 	withScriptedSocket(t, waitingReader{tls: true}.adjust(t), func(r scriptedRig) {
 		var together atomic.Bool
 		sent := make(chan struct{})
@@ -172,12 +188,12 @@ func TestAnIdleClientWithTLSMayEndItsInputRightBehindAWrite(t *testing.T) {
 		c.send("DEL a")
 		halfClose(c)
 		scriptedClient{r.sock}.CloseWrite()
+		time.Sleep(unread)
 		close(sent)
 		r.waitSubmitted(1)
-		if !lasts(r.waitingLease()) {
-			r.t.Error("the write is late")
-		}
+		kept = lasts(r.waitingLease())
 	})
+	return kept
 }
 
 func TestAClientThatGivesUpEndsItsLeasesAtOnceButAHalfCloseBehindItsCommandsDoesNot(t *testing.T) {
@@ -247,6 +263,24 @@ func TestACommandThatIsStillArrivingRenewsNoEarlierLease(t *testing.T) {
 			r.t.Errorf("the lease has lasted for %v", end-began)
 		}
 	})
+}
+
+// The client has closed, and its machine still sends what it had written before.
+func TestSmallCommandsThatAreStillArrivingRenewNoEarlierLease(t *testing.T) {
+	open := mark.OpenBug(t, "late10-6", "the lease has lasted")
+	t.Parallel()
+	var lasted time.Duration
+	withScriptedSocket(t, func(*Server) {}, func(r scriptedRig) {
+		r.stall("a", true)
+		c, began := r.connect(), arrival.Now()
+		c.send("DEL a")
+		r.waitSubmitted(1)
+		l := r.waitingLease()
+		trickleInput(c, encode(times(200, "SET a v")...), func() { lasted = max(lasted, leaseEnd(l)-began) })
+	})
+	if lasted > lease.Beat+lease.Bound {
+		open.Errorf("the lease has lasted for %v", lasted)
+	}
 }
 
 func TestACommandThatItsClientOrItsReaderHoldsUpEndsNoEarlierLease(t *testing.T) {

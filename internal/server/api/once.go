@@ -90,6 +90,23 @@ func (c *conn) judgeWords(args [][]byte) {
 	c.once.invalid = !valid
 }
 
+// noteSlotOfRefused is judgeWords for a command of a transaction. Without a slot, its EXEC's ID could not be cancelled.
+func (c *conn) noteSlotOfRefused(args [][]byte) {
+	s, err := c.lookup(args)
+	if err == nil {
+		s, args, err = c.withPrefix(s, args)
+	}
+	if err != nil || c.tx.ownSlot != front.NoSlot {
+		return
+	}
+	if s.script == byDigest {
+		args = withoutSource(args)
+	}
+	alone := transaction{slot: front.NoSlot, ownSlot: front.NoSlot}
+	alone.parse(s, args)
+	c.tx.ownSlot = alone.ownSlot
+}
+
 // ofThisCopy returns the reply for a refusal of the command that is being executed. Unless its words alone
 // are at fault, another connection or server may run a write with ONCE. The reply says so, and the ID is left open.
 func (c *conn) ofThisCopy(why failure) failure {
