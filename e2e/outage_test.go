@@ -54,7 +54,7 @@ func TestCanStopTellsBeforehand(t *testing.T) {
 	o.awaitLeaders()
 	o.refuses("groups 0-3 and the placement group would not serve without n2", "can-stop", "n2")
 	out, _ := o.Run(bounded(t), "can-stop", "n2", "--json")
-	same(t, jsonLines[server.StopAnswer](t, out), "[{n2  false [0 1 2 3 65535] []}]")
+	same(t, jsonLines[server.StopAnswer](t, out), "[{n2  false [0 1 2 3 65535] [] []}]")
 	o.run("can-stop", "n3")
 	o.run("can-stop", spare.Name)
 	if text := o.statusText(); !bytes.Contains(text, []byte("down: n3")) || bytes.Contains(text, []byte("lagging")) {

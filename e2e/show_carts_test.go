@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/tallyhoe/verdict/internal/lab/local"
-	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/cart"
 )
 
@@ -179,38 +178,41 @@ func TestACartThatIsCompletedByHandAfterAnUndoGetsItsUnitsBack(t *testing.T) {
 
 func TestAnUndoNoticesThatAPoolWasMadeAnewBesideItsCartsMarks(t *testing.T) {
 	b := newBoxOffice(t)
-	bug := mark.OpenBug(t, "cart11-1", "does not count")
 	b.run("delete", "--match", "{gig:1}:*", "--yes")
 	b.c.served("POOLLIMIT", "{gig:1}:floor", 10)
-	if _, err := b.Run(bounded(t), "load", b.extract); err == nil && b.c.served("POOL", "{gig:1}:floor").([]any)[1] != int64(4) {
-		bug.Errorf("the load has succeeded, and the pool does not count ann's units")
-	}
+	b.refuses("do not make them whole: ann.", "load", b.extract)
+
+	b.run("delete", "--match", "{gig:*", "--yes")
+	b.load(b.extract, "--again")
+	b.expectSold("sold:ann", 4)
 }
 
 func TestALoadOfOneLineOfAnExtractKeepsTheCarts(t *testing.T) {
 	b := newBoxOffice(t)
-	bug := mark.OpenBug(t, "cart11-2", "deleted the mark")
 	b.c.served("RESERVE", "{gig:2}:floor", "bob", 2, "PX", 3600000, "LIMIT", 10)
 	b.c.served("CART", "CONFIRM", "bob", "{gig:2}:floor", 2)
 	b.awaitRecord("bob", "sold")
-	lines := strings.Split(string(b.run("restore", b.backUp(t), "--tag", "gig:2")), "\n")
-	lines = slices.DeleteFunc(lines, func(line string) bool { return !strings.Contains(line, `"type":"pool"`) })
+	lines := strings.Split(strings.TrimSpace(string(b.run("restore", b.backUp(t), "--tag", "gig:2"))), "\n")
+	pool := slices.IndexFunc(lines, func(line string) bool { return strings.Contains(line, `"type":"pool"`) })
 	b.c.served("DEL", "{gig:2}:floor")
-	_, _ = b.Run(bounded(t), "load", saved(t, lines[0])) // it may refuse
-	if b.c.served("GET", "{gig:2}/cart:bob") != "sold" {
-		bug.Errorf("the load has deleted the mark of a cart that the pool counts")
+	for _, cut := range [][]string{lines[pool : pool+1], lines[:len(lines)-1], slices.Concat(lines[:pool], lines[pool+1:])} {
+		b.refuses("is not all that", "load", saved(t, cut...))
+		same(t, b.c.served("GET", "{gig:2}/cart:bob"), "sold")
 	}
+	b.load(saved(t, append(lines, strings.TrimSpace(textOf(t, b.extract)))...)) // two whole ones
+	same(t, fmt.Sprint(b.c.served("GET", "{gig:2}/cart:bob"), b.c.served("POOL", "{gig:2}:floor")), "sold[10 2 0]")
 }
 
 func TestARefundWhileACartsRecordIsDeletedOutlastsTheUndo(t *testing.T) {
 	b := newBoxOffice(t)
-	bug := mark.OpenBug(t, "cart11-4", "is still sold")
 	everything := b.extractNow(t, "*")
 	b.run("delete", "--match", "*", "--yes")
 	same(t, b.c.served("CART", "REFUND", "ann"), any(int64(1)))
+	same(t, b.c.served("CART", "REFUND", "bob"), any(int64(1))) // which has yet to begin
 	b.load(everything)
 	b.run("repair-carts")
-	if strings.HasPrefix(fmt.Sprint(b.c.served("GET", cart.ListOf("ann").Record("ann"))), "sold ") {
-		bug.Errorf("the cart is still sold")
-	}
+	b.expectSold(nil, 0)
+	b.awaitRecord("ann", "refunded")
+	same(t, string(b.run("repair-carts", "--json")), "{}\n")
+	same(t, b.c.served("EXISTS", cart.ListOf("bob").EarlyRefund("bob")), any(int64(1)))
 }

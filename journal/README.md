@@ -356,3 +356,5 @@ Models wrote and checked all of it. An entry describes the code of its time, and
 - [515. One home, whatever happens](515-one-home-whatever-happens.md)
 - [535. An archive without its last files](535-an-archive-without-its-last-files.md)
 - [536. A guess is withheld](536-a-guess-is-withheld.md)
+- [537. A check of the untimed tests](537-a-check-of-the-untimed-tests.md)
+- [538. Three holes in an undo](538-three-holes-in-an-undo.md)

@@ -37,7 +37,7 @@ func writeOutTags(cmd *cobra.Command, path string, choice *restoreChoice, tags [
 	if x.Keys == 0 {
 		return errors.New("no key had such a tag then; give a tag or a pattern of tags, such as 'gig42:*', and perhaps an earlier --until")
 	}
-	if err := out.Flush(); err != nil {
+	if err := cmp.Or(x.Finish(), out.Flush()); err != nil {
 		return err
 	}
 	notes := cmd.ErrOrStderr()

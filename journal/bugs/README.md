@@ -703,6 +703,8 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [late10-1 and late10-2. A close passed for `nc -N` behind a later command, and on a Unix socket](late10-1-a-close-behind-waiting-input.md)
 - [late10-3. An idle client that ended TLS right behind its write was refused](late10-3-an-idle-client-with-tls.md)
 - [late10-4. A refused `ONCE id EXEC` without a slot ended its connection](late10-4-an-exec-without-a-slot.md)
+- [late10-5. A close cannot recall a write that its node has judged](late10-5-a-close-cannot-recall-a-judged-write.md) **limit**
+- [late10-6. A close behind many small commands](late10-6-a-close-behind-many-small-commands.md) **limit**
 - [J432. A `REQ` was told that nothing had run, though an attempt had committed](J432-a-req-was-told-that-nothing-had-run.md)
 - [conn10-1. After a failed `multi({ pipeline: false })`, the adapter for ioredis refused every command](conn10-1-a-failed-multi-had-ioredis-refuse-every-command.md)
 - [conn10-2. The adapter for ioredis named an ID that had no outcome](conn10-2-an-adapter-named-an-id-that-had-no-outcome.md)
@@ -722,7 +724,7 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [door11-1. ioredis's adapter took any `INFO` to mean that there is no tag](door11-1-any-info-meant-no-tag.md)
 - [door11-2. A package that had not reached its proxy gave a bare ID](door11-2-an-unlearned-tag-meant-none.md)
 - [door11-3. At a tagged proxy of b01ab46a, an adapter names a bare ID](door11-3-an-old-proxy-hides-its-tag.md) **open**
-- [door11-4. Two needless refusals remain](door11-4-two-needless-refusals.md) **open**
+- [door11-4. Two needless refusals](door11-4-two-needless-refusals.md) **open**
 - [door11-5. `ONCE id{tag}` got a plain `ERR`, though its write had committed](door11-5-once-refused-a-tagged-id-plainly.md)
 - [nohup-1. A test inherited an ignored hang-up](nohup-1-a-test-inherited-an-ignored-hang-up.md)
 - [surge-4. `SlowestAttempt` timed attempts that were never sent](surge-4-unsent-attempts-were-timed.md)

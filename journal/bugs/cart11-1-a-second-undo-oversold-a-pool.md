@@ -14,6 +14,4 @@ The note is no evidence, since it outlives the pool. The origin would be, but no
 
 **Tests.** TestASecondUndoBringsBackNoSaleThatItsPoolLacks fails without the fix. So does TestAnUndoOfAMarkGivesNoUnitsToALaterPool, which expected this very load to succeed, and now expects the refusal. It still checks the refund.
 
-**What remains.** If the marks were never deleted, and the pool was made anew before the load, the load takes that for the seller's wish. It only lists the pool as kept. To tell, it would have to read the pool's origin.
-
-**Expected to fail:** TestAnUndoNoticesThatAPoolWasMadeAnewBesideItsCartsMarks
+**A second case.** If the marks were never deleted, and the pool was made anew before the load, the load took that for the seller's wish. It now [reads the pool's origin](../538-three-holes-in-an-undo.md), and refuses. TestAnUndoNoticesThatAPoolWasMadeAnewBesideItsCartsMarks shows it.

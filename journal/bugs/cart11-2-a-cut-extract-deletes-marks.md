@@ -6,7 +6,6 @@
 
 **Cause.** A mark that the file lacks is taken for a later sale, and is deleted.
 
-**What was considered.** A file with sold units and no marks could be refused, but that is also the backup of a pool that was sold without carts until then. A count of the tag's keys on each line would show the cut. Neither was tried.
-The manual now forbids the cut, and a comment no longer offers it.
+**Fix.** [An extract says how many lines it has](../538-three-holes-in-an-undo.md), and one that has lost some changes no cart.
 
-**Expected to fail:** TestALoadOfOneLineOfAnExtractKeepsTheCarts
+**Test.** TestALoadOfOneLineOfAnExtractKeepsTheCarts.

@@ -6,6 +6,6 @@
 
 **Cause.** With no record and no note, the refund is kept in `{carts:N}:refund:NAME` for a cart that has yet to begin. Only the opening of a record takes that key, and neither a load nor a repair opens one.
 
-**What was considered.** The repair could order the refund of each sold cart that has such a key. That was not tried.
+**Fix.** [The repair makes the refund](../538-three-holes-in-an-undo.md) of each cart that has both a record and such a key.
 
-**Expected to fail:** TestARefundWhileACartsRecordIsDeletedOutlastsTheUndo
+**Test.** TestARefundWhileACartsRecordIsDeletedOutlastsTheUndo.

@@ -1,6 +1,8 @@
 package eval
 
 import (
+	"strconv"
+
 	"github.com/tallyhoe/verdict/internal/core/kv"
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/effect"
@@ -147,7 +149,7 @@ func poolLimit(t *Tx, args [][]byte) value.Value {
 	return value.Of(value.OK)
 }
 
-// POOLORIGIN pool n
+// POOLORIGIN pool [n]
 func poolOrigin(t *Tx, args [][]byte) value.Value {
 	p, ok := t.pool(args[1])
 	switch {
@@ -155,6 +157,8 @@ func poolOrigin(t *Tx, args [][]byte) value.Value {
 		return value.Of(value.WrongType)
 	case p.ID == 0:
 		return value.Int(0)
+	case len(args) == 2:
+		return value.BytesOf(strconv.AppendUint(nil, p.Origin, 10)) // a script's numbers would round it
 	}
 	origin, _ := syntax.ParseUnits(args)
 	p.Origin = uint64(origin)

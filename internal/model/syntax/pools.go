@@ -64,6 +64,16 @@ func holdStep(op command.Op, pool, token []byte) (s command.Step, err error) {
 // ParseUnits returns the number in REFUND, POOLLIMIT or POOLORIGIN.
 func ParseUnits(args [][]byte) (int64, error) { return parseUnits(args[2]) }
 
+func checkOrigin(args [][]byte) error {
+	switch len(args) {
+	case 2:
+		return nil
+	case 3:
+		return checkBy(ParseUnits)(args)
+	}
+	return ErrSyntax
+}
+
 func parseUnits(word []byte) (int64, error) {
 	n, err := ParseInt(word)
 	if err != nil || n < 0 {

@@ -20,7 +20,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/server/redisimport"
 )
 
-// An Extract writes some tags' keys as JSON lines that a [Load] reads. Set its first two fields.
+// An Extract writes some tags' keys as JSON lines that a [Load] reads. Set its first two fields, and call Finish at the end.
 type Extract struct {
 	Tags []string // patterns, without braces. A key without a tag is its own.
 	Out  io.Writer
@@ -29,6 +29,7 @@ type Extract struct {
 	Held int64 // units of pools' holds, which are left out
 
 	evaluator eval.Evaluator
+	last      *line // which waits, since it may be the one that ends the file
 }
 
 // A line is what [object.record] reads.
@@ -40,7 +41,8 @@ type line struct {
 	Base64 bool   `json:"base64,omitempty"`
 	Origin uint64 `json:"origin,omitempty,string"` // a pool's
 
-	Restores []string `json:"restores"` // on every line, since programs take each line for a key
+	Restores []string `json:"restores"`        // on every line, since programs take each line for a key
+	Lines    int      `json:"lines,omitempty"` // on the last line: how many there are
 }
 
 // hasTag reports whether one of the patterns matches a key's tag.
@@ -58,20 +60,32 @@ func (x *Extract) Add(state *kv.State) error {
 		}
 	}
 	slices.Sort(keys)
-	out := json.NewEncoder(x.Out)
-	out.SetEscapeHTML(false)
 	for _, key := range marksLast(keys) {
 		l, err := x.lineOf(state, key)
 		if err != nil {
 			return fmt.Errorf("%q: %w", key, err)
 		}
 		l.Restores = x.Tags
-		if err := out.Encode(l); err != nil {
+		if err := x.writeLast(0); err != nil {
 			return err
 		}
+		x.last = &l
 		x.Keys++
 	}
 	return nil
+}
+
+// Finish writes the last line.
+func (x *Extract) Finish() error { return x.writeLast(x.Keys) }
+
+func (x *Extract) writeLast(lines int) error {
+	if x.last == nil {
+		return nil
+	}
+	x.last.Lines = lines
+	out := json.NewEncoder(x.Out)
+	out.SetEscapeHTML(false)
+	return out.Encode(x.last)
 }
 
 func (x *Extract) lineOf(state *kv.State, key string) (l line, err error) {

@@ -26,8 +26,9 @@ type File struct {
 	// Bookmark is the key that says how far its load has come. It is named after the records, however they were saved.
 	Bookmark string
 
-	in   io.ReadSeeker
-	tags []string // the patterns of those that it restores, if it is an [Extract]
+	in    io.ReadSeeker
+	tags  []string // the patterns of those that it restores, if it is an [Extract]
+	lacks int      // so many lines of its extracts; negative if the last line of one is gone
 }
 
 // headBytes is where the format shows: the first object, or a header below any title.
@@ -92,6 +93,9 @@ func Check(ctx context.Context, in io.ReadSeeker) (*File, error) {
 		}
 		if err := r.check(); err != nil {
 			return nil, onLine(r.line, err)
+		}
+		if r.tags != nil {
+			f.lacks += r.lines - 1
 		}
 		for _, tag := range r.tags {
 			if !slices.Contains(f.tags, tag) {

@@ -17,6 +17,8 @@ import (
 	"unicode/utf8"
 )
 
+var jsonOnlyNames = []string{"base64", "restores", "origin", "lines"}
+
 func readJSON(text *bufio.Reader, note func(string), visit func(*record) bool) error {
 	leftOut := map[string]bool{}
 	for line := 1; ; line++ {
@@ -27,7 +29,7 @@ func readJSON(text *bufio.Reader, note func(string), visit func(*record) bool) e
 		if content = bytes.TrimSpace(bytes.TrimPrefix(content, []byte("\ufeff"))); len(content) > 0 {
 			o, err := parseObject(content)
 			for name := range o.members {
-				if name != "base64" && name != "restores" && name != "origin" && !slices.Contains(names, name) && !leftOut[name] {
+				if !slices.Contains(jsonOnlyNames, name) && !slices.Contains(names, name) && !leftOut[name] {
 					leftOut[name], err = true, cmp.Or(err, leaveOut(name, note))
 				}
 			}
@@ -173,6 +175,7 @@ func (o *object) record() *record {
 		for _, pattern := range patterns {
 			r.tags = append(r.tags, o.word("a tag", pattern))
 		}
+		r.lines, _ = strconv.Atoi(o.optional("lines")) // without a number, the file counts as cut
 	}
 	if r.tags != nil && strings.EqualFold(o.optional("type"), "pool") { // only an undo sees to it that the carts agree with the pool
 		r.steps = append(r.steps, o.origin())

@@ -21,12 +21,21 @@ type record struct {
 	steps []step // that make the key, if it is absent
 	ttl   time.Duration
 	tags  []string // of the [Extract] that has written it, if one has
+	lines int      // that the extract has, if this is its last
 }
 
 // text returns the value of a string, or "" for any other key.
 func (r *record) text() string {
 	if len(r.steps) == 1 && r.steps[0].name == "SET" {
 		return r.steps[0].args[0]
+	}
+	return ""
+}
+
+// origin returns that of an extract's pool, or "" if it has none.
+func (r *record) origin() string {
+	if last := r.steps[len(r.steps)-1]; last.name == "POOLORIGIN" && last.args[0] != "0" {
+		return last.args[0]
 	}
 	return ""
 }

@@ -2,6 +2,7 @@ package bulk
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -23,6 +24,8 @@ import (
 //     So a refund in between finds no mark, frees nothing, and leaves a mark that shows it.
 //  3. A part that the file lacks loses its note if its items are gone, since a note would say that the seller meant that.
 //  4. A mark is never brought back beside a pool that is kept. That pool may be new, or from another file, and not count the part's units.
+//     Nor is one left beside a pool that was made anew in the place of the file's.
+//  5. No part comes from a file that has lost lines: a mark or an item that it lacks would be taken for a later one.
 //
 // See journal/480-undoing-a-show-with-carts.md.
 type undo struct {
@@ -30,7 +33,8 @@ type undo struct {
 	resumed  bool            // an earlier run has found 1 to hold, and has deleted the marks
 	replaced map[string]bool // the file's keys, if they replace the cluster's
 
-	keptPools map[string]int // of the file's, by their tag with its braces
+	keptPools map[string]int  // of the file's, by their tag with its braces
+	madeAnew  map[string]bool // those of them that have another origin in the cluster
 
 	mu      sync.Mutex
 	parts   map[partID]*part
@@ -85,7 +89,8 @@ type part struct {
 	hasNote      bool
 	items        []cart.Item
 
-	keptSeats, keptPools, lostSeats, lostPools int // the load leaves those that are kept as the cluster has them
+	keptSeats, keptPools, lostSeats, lostPools int  // the load leaves those that are kept as the cluster has them
+	uncounted                                  bool // one of those pools was made anew
 }
 
 func hasItems(mark cart.State) bool { return mark == cart.Locked || mark == cart.Sold }
@@ -113,6 +118,8 @@ func (p *part) source(resumed bool) source {
 		return fromNeither
 	}
 	switch {
+	case p.uncounted && hasItems(p.mark):
+		return fromNeither
 	case resumed && p.mark == "":
 		return fromFile
 	case resumed && p.mark == p.savedMark:
@@ -132,7 +139,7 @@ func (p *part) source(resumed bool) source {
 // beginUndo changes nothing if it names a cart. For a file that is no extract it does nothing.
 func (l *Load) beginUndo(ctx context.Context) (*undo, error) {
 	u := &undo{
-		in: l.To, resumed: l.mark.From > 0 || l.mark.States != "", replaced: map[string]bool{}, keptPools: map[string]int{},
+		in: l.To, resumed: l.mark.From > 0 || l.mark.States != "", replaced: map[string]bool{}, keptPools: map[string]int{}, madeAnew: map[string]bool{},
 		parts: map[partID]*part{}, awaited: map[string]string{}, freed: map[string][]string{}, torn: map[string]bool{},
 	}
 	if len(l.File.tags) == 0 {
@@ -143,6 +150,10 @@ func (l *Load) beginUndo(ctx context.Context) (*undo, error) {
 	}
 	if err := eachPart(ctx, slices.Collect(maps.Values(u.parts)), u.plan); err != nil {
 		return nil, err
+	}
+	if l.File.lacks != 0 && len(u.awaited) > 0 {
+		return nil, errors.New("no key was loaded: the file is not all that 'restore --tag' has written, and so would tear carts. " +
+			"Load it whole, which keeps the keys that exist, or restore fewer tags")
 	}
 	if !u.resumed && len(u.torn) > 0 {
 		return nil, fmt.Errorf("no key was loaded: %w", u.failure())
@@ -172,6 +183,9 @@ func (u *undo) findParts(ctx context.Context, f *File, replace bool) error {
 		} else if r.steps[0].name == "POOLLIMIT" {
 			tag, _ := cluster.Tag([]byte(r.key))
 			pools[string(tag)] = append(pools[string(tag)], r.key)
+			if err := u.compareOrigins(ctx, r); err != nil {
+				return err
+			}
 		}
 		if id, isMark, isNote := partOf(r.key); isMark {
 			add(id).savedMark = cart.State(r.text())
@@ -190,6 +204,20 @@ func (u *undo) findParts(ctx context.Context, f *File, replace bool) error {
 		}
 	}
 	return u.countKeptPools(ctx, pools)
+}
+
+// originScript fails nowhere: below level 12, and for a key that is no pool, there is no origin.
+const originScript client.Script = `local origin = redis.pcall('POOLORIGIN', KEYS[1]) return type(origin) == 'string' and origin or ''`
+
+func (u *undo) compareOrigins(ctx context.Context, pool *record) error {
+	if pool.origin() == "" {
+		return nil
+	}
+	o, err := settle(ctx, u.in, new(client.Command).Eval(originScript, [][]byte{[]byte(pool.key)}))
+	if now := string(o.Reply().Body); err == nil && now != "" && now != pool.origin() {
+		u.madeAnew[pool.key] = true
+	}
+	return err
 }
 
 func (u *undo) countKeptPools(ctx context.Context, byTag map[string][]string) error {
@@ -252,6 +280,7 @@ func (u *undo) read(ctx context.Context, p *part) error {
 			p.keptSeats++
 		case kept:
 			p.keptPools++
+			p.uncounted = p.uncounted || u.madeAnew[it.Key]
 		case seat:
 			p.lostSeats++
 		default:

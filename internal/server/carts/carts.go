@@ -11,6 +11,7 @@
 //  2. If the record or a part says sold, the record is closed as sold. So are the locks, unless a seat shows that the cart was refunded.
 //  3. If the record says void, they are released.
 //  4. If nothing is left of a decision, the cart gets its record back, and the cluster finishes it.
+//  5. If a refund has come while the record was gone, it is made again.
 //
 // Every other torn cart is the operator's to settle. These are writes that the cart's own steps would make, so a repair may run at any time.
 package carts
@@ -54,8 +55,8 @@ func Repair(ctx context.Context, to engine.PlainConn, groups int) (r Report, err
 	defer s.Close()
 	unfinished := s.awaitFinisher(ctx) // which may still act on what it had found before the loss
 	found, err := findTorn(ctx, to, groups)
-	for _, name := range slices.Sorted(maps.Keys(found)) {
-		if c := found[name]; c == nil {
+	for _, name := range slices.Sorted(maps.Keys(found.torn)) {
+		if c := found.torn[name]; c == nil {
 			r.Unsettled = append(r.Unsettled, Unsettled{Name: name})
 		} else if failure := s.repair(ctx, c, &r); failure != nil {
 			err = errors.Join(err, fmt.Errorf("cart %s: %w", name, failure))
@@ -64,10 +65,33 @@ func Repair(ctx context.Context, to engine.PlainConn, groups int) (r Report, err
 			}
 		}
 	}
+	for _, name := range slices.Sorted(slices.Values(found.refunds)) { // last, since a repair may have brought the record back
+		if failure := s.repeatRefund(ctx, name, &r); failure != nil {
+			return r, errors.Join(err, fmt.Errorf("cart %s: %w", name, failure))
+		}
+	}
 	if err == nil && unfinished == nil {
 		unfinished = s.awaitFinisher(ctx)
 	}
 	return r, cmp.Or(err, unfinished)
+}
+
+// repeatRefund makes a refund that had found no record, if there is one now. Only the opening of a cart does that by itself.
+func (s *store) repeatRefund(ctx context.Context, name string, r *Report) error {
+	list := model.ListOf(name)
+	replies, err := s.all(ctx, [][]string{{"GETRANGE", list.Record(name), "0", "0"}, {"EXISTS", list.EarlyRefund(name)}}, wrongType)
+	if err != nil || len(replies[0].Body) == 0 || replies[1].N == 0 {
+		return err
+	}
+	asked, err := s.one(ctx, "CART", "REFUND", name)
+	if err != nil {
+		return err
+	}
+	if asked.N > 0 {
+		r.Refunded = append(r.Refunded, name)
+	}
+	_, err = s.one(ctx, "DEL", list.EarlyRefund(name))
+	return err
 }
 
 // awaitFinisher waits until the cluster has finished the carts that it is at now. It gives up once none has ended for a while.

@@ -75,22 +75,36 @@ func (c *cart) isTorn() bool {
 
 var (
 	recordKey = regexp.MustCompile(`^(\{carts:\d+\}):order:([\w.-]+)$`)
+	refundKey = regexp.MustCompile(`^\{carts:\d+\}:refund:([\w.-]+)$`)
 	markKey   = regexp.MustCompile(`^\{[^}]+\}/cart:([\w.-]+)$`)
 	noteKey   = regexp.MustCompile(`(?s)^verdict/cart:([\w.-]+):(\{.*)$`)
 )
 
-// findTorn returns the carts to repair, by name. One whose contents are lost is nil. After an error it returns those found so far.
-// It keeps nothing of the other carts, of which there may be millions.
-func findTorn(ctx context.Context, to engine.PlainConn, groups int) (map[string]*cart, error) {
-	var mu sync.Mutex
-	found := map[string]*cart{}
-	report := func(name string, c *cart) {
-		mu.Lock()
-		defer mu.Unlock()
-		if found[name] == nil {
-			found[name] = c
-		}
+// findings are the carts to repair.
+type findings struct {
+	mu      sync.Mutex
+	torn    map[string]*cart // by name; one whose contents are lost is nil
+	refunds []string         // the names of those whose refund has found no record
+}
+
+func (f *findings) addTorn(name string, c *cart) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.torn[name] == nil {
+		f.torn[name] = c
 	}
+}
+
+func (f *findings) addRefund(name string) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.refunds = append(f.refunds, name)
+}
+
+// findTorn scans all groups. After an error it returns those found so far.
+// It keeps nothing of the other carts, of which there may be millions.
+func findTorn(ctx context.Context, to engine.PlainConn, groups int) (*findings, error) {
+	found := &findings{torn: map[string]*cart{}}
 	all, ctx := errgroup.WithContext(ctx)
 	all.SetLimit(16)
 	for g := range cluster.GroupID(groups) {
@@ -100,7 +114,7 @@ func findTorn(ctx context.Context, to engine.PlainConn, groups int) (map[string]
 			for cluster.GroupOf(cluster.Slot([]byte(strconv.Itoa(key))), groups) != g {
 				key++
 			}
-			return s.scanGroup(ctx, strconv.Itoa(key), report)
+			return s.scanGroup(ctx, strconv.Itoa(key), found)
 		})
 	}
 	return found, all.Wait()
@@ -110,7 +124,7 @@ const wrongType = "WRONGTYPE"
 
 type store struct{ engine.PlainConn }
 
-func (s *store) scanGroup(ctx context.Context, groupKey string, report func(string, *cart)) error {
+func (s *store) scanGroup(ctx context.Context, groupKey string, found *findings) error {
 	for cursor := "0"; ; {
 		reply, err := s.one(ctx, "SCANV", cursor, "GROUP", groupKey, "MATCH", "*cart*")
 		if err != nil {
@@ -124,6 +138,8 @@ func (s *store) scanGroup(ctx context.Context, groupKey string, report func(stri
 			first, parts, _ := strings.Cut(string(fields[1].Body), " ")
 			if m := recordKey.FindStringSubmatch(key); m != nil {
 				carts = append(carts, &cart{name: m[2], list: m[1], parts: parts, tags: tagsOf(parts)})
+			} else if m := refundKey.FindStringSubmatch(key); m != nil {
+				found.addRefund(m[1])
 			} else if m := noteKey.FindStringSubmatch(key); m != nil {
 				c := &cart{name: m[1], list: first, parts: parts, tags: tagsOf(parts)}
 				if parts == "" { // it was written beyond the memory limit, and knows only its own
@@ -134,7 +150,7 @@ func (s *store) scanGroup(ctx context.Context, groupKey string, report func(stri
 				if lost, err := s.lacksRecord(ctx, m[1]); err != nil {
 					return err
 				} else if lost {
-					report(m[1], nil) // unless a note is found too; a gateway of d0d74786 left none
+					found.addTorn(m[1], nil) // unless a note is found too; a gateway of d0d74786 left none
 				}
 			}
 		}
@@ -146,10 +162,10 @@ func (s *store) scanGroup(ctx context.Context, groupKey string, report func(stri
 			switch {
 			case c.parts == "" && c.tags != nil:
 				if c.record == "" && c.has("sold") {
-					report(c.name, nil) // unless a whole note is found too
+					found.addTorn(c.name, nil) // unless a whole note is found too
 				}
 			case c.isTorn() || c.lacksNote:
-				report(c.name, c)
+				found.addTorn(c.name, c)
 			}
 		}
 		if cursor = string(page[0].Body); cursor == "0" {
