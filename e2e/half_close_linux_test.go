@@ -7,6 +7,7 @@ import (
 	"net"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -24,26 +25,29 @@ func sendWithHalfClose(t *testing.T, c *net.TCPConn, input string) {
 	must(t, c.CloseWrite())
 }
 
-// A stall of 50 ms rightly refuses such writes, so this demands only that some try goes through. Each try must count rightly.
+// A stall of 50 ms rightly makes such a write late, but that refusal cannot come sooner. A lone node has no other reason for one.
 func TestWithTheUsualLeaseWritesBeforeAHalfCloseAreExecuted(t *testing.T) {
 	t.Parallel()
-	for _, n := range startCluster(t, local.Config{Groups: 1}).Nodes() {
-		for _, count := range []int{1, 1000} {
-			eventually(t, fmt.Sprint(n.Name, " executes all ", count), func() bool {
-				c, key, executed := dial(t, n.Addr), fmt.Sprint(rand.Int32()), int64(0)
-				defer c.Close()
-				sendWithHalfClose(t, c.Conn.(*net.TCPConn), strings.Repeat("INCR "+key+"\r\n", count))
-				for range count {
-					reply, _ := c.receive()
-					sum, ok := reply.(int64)
-					if !ok {
-						return false
-					}
-					executed++
-					same(t, sum, executed)
-				}
-				return true
-			})
+	const leastStall = 25 * time.Millisecond // which allows for the kernel's ticks
+	addr := startCluster(t, local.Config{Nodes: 1, Groups: 1}).Addrs()[0]
+	dial(t, addr).store("first", "ann")
+	try := func(count int) (served bool) {
+		began, c := time.Now(), dial(t, addr)
+		defer c.Close()
+		sendWithHalfClose(t, c.Conn.(*net.TCPConn), strings.Repeat(fmt.Sprintf("INCR %d\r\n", rand.Int64()), count))
+		for i := range count {
+			reply, err := c.receive()
+			if reply == int64(i+1) {
+				continue
+			}
+			if took := time.Since(began); took < leastStall || !isError(reply, "NOTREADY") {
+				t.Fatalf("after %v, reply %d of %d is %v, %v", took, i+1, count, reply, err)
+			}
+			return false
 		}
+		return true
+	}
+	for range 20 {
+		eventually(t, "both loads are served", func() bool { return try(1) && try(1000) })
 	}
 }

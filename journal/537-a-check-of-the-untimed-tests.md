@@ -6,7 +6,7 @@ A model that wrote none of them read each test that calls `untimed` at 626331d8,
 
 | Tests | Verdict |
 |---|---|
-| TestPlainWritesBeforeAHalfCloseAreExecuted | **Weaker, and restored.** The mark also stretches the 50 ms after which a half-close is a hang-up to 1.25 s. Its twin under `synctest` has the usual lease, but no kernel. TestWithTheUsualLeaseWritesBeforeAHalfCloseAreExecuted now sends both loads to each real node of the usual build. A stall may rightly refuse one try, so it demands that some try is served whole, and the marked test still allows no refusal. With that threshold at zero, both twins fail. My first version passed even then, since some try was read before its close; now both go in one packet. A refusal that is only occasional with the usual lease is still not caught. |
+| TestPlainWritesBeforeAHalfCloseAreExecuted | **Weaker, and restored.** The mark also stretches the 50 ms after which a half-close is a hang-up to 1.25 s. Its twin under `synctest` has the usual lease, but no kernel. TestWithTheUsualLeaseWritesBeforeAHalfCloseAreExecuted now sends both loads 20 times to a real node of the usual build. It excuses only a refusal that has taken long enough for a stall. The marked test still has three nodes, and allows no refusal. With that threshold at zero, both twins fail. My first version only asked that some try be served, and passed even then. |
 | TestQueuesAndAdaptersOutliveTheirLeader | **Against the rule, and left so.** It kills a leader. It is new since b01ab46a, and keeps the timeout of 200 ms. With the usual lease it passed 8 runs of 8 on two cores, but a stall of 400 ms would rightly fail it, and its libraries cannot repeat a write. TestLibrariesUnderATagOutliveTheirLeader has the same fault, proxy and real lease, with other libraries. |
 | TestANodeThatCanOpenNoFileCatchesUpOnceItCan | It was suspected, but has no mark, and is the same as at b01ab46a. |
 | The 8 of `adapter_ways_test.go`, and TestGoRedisSendsNoBareWriteOnAConnectionFromBeforeTheAdapter | Sound. Some lose a reply or kill a proxy, but no node. They judge what an adapter sends again, and a late write would only hide that. |
