@@ -358,3 +358,4 @@ Models wrote and checked all of it. An entry describes the code of its time, and
 - [536. A guess is withheld](536-a-guess-is-withheld.md)
 - [537. A check of the untimed tests](537-a-check-of-the-untimed-tests.md)
 - [538. Three holes in an undo](538-three-holes-in-an-undo.md)
+- [520. A read takes one round trip](520-a-read-takes-one-round-trip.md)

@@ -3,6 +3,7 @@ package node
 import (
 	"math/rand/v2"
 	"sync"
+	"time"
 
 	"github.com/tallyhoe/verdict/internal/core/message"
 	"github.com/tallyhoe/verdict/internal/core/readindex"
@@ -16,9 +17,9 @@ type checks struct {
 	answered   func() // is called after an answer to one of its own
 }
 
-func newChecks(self cluster.NodeID, answered func()) checks {
+func newChecks(self cluster.NodeID, steady func() time.Duration, answered func()) checks {
 	return checks{
-		responders: readindex.NewResponders(new(sync.Mutex), self, rand.Uint64()),
+		responders: readindex.NewResponders(new(sync.Mutex), self, rand.Uint64(), steady),
 		own:        readindex.NewNodeChecks(new(sync.Mutex), rand.Uint64()),
 		answered:   answered,
 	}

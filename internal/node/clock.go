@@ -12,6 +12,7 @@ import (
 // A clock keeps the running time that a node's shards share.
 type clock struct {
 	started time.Time
+	boot    uint64 // see [world.Now]
 
 	mu               sync.Mutex
 	elapsed, running time.Duration
@@ -33,6 +34,15 @@ func (c *clock) read(settings *world.Settings) (time.Time, world.Now) {
 	c.running += min(elapsed-c.elapsed, max(2*tick, worked))
 	c.elapsed = elapsed
 	return t, world.Now{Running: c.running, Elapsed: elapsed, Wall: t.UnixMilli(), Uptime: c.uptime.Millis(t), Slewed: slewed}
+}
+
+// steady returns [world.Now.Steady].
+func (c *clock) steady() time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	t := time.Now()
+	now := world.Now{Elapsed: t.Sub(c.started), Slewed: c.slew.Gained(t), Uptime: c.uptime.Millis(t), Boot: c.boot}
+	return now.Steady()
 }
 
 // A workClock tells how much processor time the process uses.

@@ -29,6 +29,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/network/transport"
 	"github.com/tallyhoe/verdict/internal/storage/store"
 	"github.com/tallyhoe/verdict/internal/sys/reactor"
+	"github.com/tallyhoe/verdict/internal/sys/uptime"
 )
 
 // Defaults for the Config fields of the same names.
@@ -157,10 +158,10 @@ func Start(cfg Config, m *cluster.Map, st *store.Store, saved []store.Replica, t
 	settings.Adopt(m.Settings)
 	n.timeout.Store(int64(settings.ElectionTimeout))
 
-	n.clock.started = time.Now()
+	n.clock.started, n.clock.boot = time.Now(), uptime.Boot()
 	n.pacer.stretcher.budget = entryBudget(len(m.Groups))
 	n.inbox = newInbox(len(groups), func(i int) { n.shards[i].task.Wake() })
-	n.checks = newChecks(cfg.Self, n.wakeForCheck)
+	n.checks = newChecks(cfg.Self, n.clock.steady, n.wakeForCheck)
 	n.outbox = outbox{peers: tr, lanes: map[destination]*outLane{}}
 	n.sharedLanes.undelivered = tr.Undelivered
 	n.sender = sender{node: n, settings: settings, task: n.loops.NewTask(reactor.Send, n.sender.run)}

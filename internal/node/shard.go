@@ -9,7 +9,6 @@ import (
 	"github.com/tallyhoe/verdict/internal/core/health"
 	"github.com/tallyhoe/verdict/internal/core/host"
 	"github.com/tallyhoe/verdict/internal/core/message"
-	"github.com/tallyhoe/verdict/internal/core/readindex"
 	"github.com/tallyhoe/verdict/internal/core/world"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/request"
@@ -17,7 +16,6 @@ import (
 	"github.com/tallyhoe/verdict/internal/network/arrival"
 	"github.com/tallyhoe/verdict/internal/sys/heap"
 	"github.com/tallyhoe/verdict/internal/sys/reactor"
-	"github.com/tallyhoe/verdict/internal/sys/uptime"
 )
 
 const (
@@ -92,11 +90,11 @@ func newShard(n *Node, index int, settings world.Settings, groups []cluster.Grou
 	s.task = n.loops.NewTask(reactor.Work, s.turn)
 	s.task.KeepThreadWhileBusy()
 	s.world = &world.World{
-		Settings: settings, Now: world.Now{Boot: uptime.Boot()}, Canvass: n.cfg.Canvass, Guessed: n.cfg.Guessed,
+		Settings: settings, Now: world.Now{Boot: n.clock.boot}, Canvass: n.cfg.Canvass, Guessed: n.cfg.Guessed,
 		Health: new(health.Monitor), Disk: &s.disk, Memory: n.cfg.Memory, Log: n.cfg.Logger, Fetches: &n.fetches, LargeWrites: &n.large, Feeds: &n.feeds, Heavy: n.heavy,
 		ScriptLimits: n.scriptLimits(),
 		Go:           func(work func()) world.Task { return n.startTask(s.task, work) }, Buffer: heap.Buffer,
-		NodeChecks: n.checks.own, Lanes: s.backlog, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		NodeChecks: n.checks.own, Responders: n.checks.responders, Lanes: s.backlog, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}
 	s.health.monitor = s.world.Health
 	s.look()
@@ -118,11 +116,6 @@ func (s *shard) Changed(g cluster.GroupID, view cluster.Group) {
 	}
 	s.hurryUntil = s.world.Now.Elapsed + failoverTime
 	s.node.mapCache.update(g, view)
-}
-
-// SetResponder implements [host.Outside].
-func (s *shard) SetResponder(g cluster.GroupID, r readindex.Responder) {
-	s.node.checks.responders.Set(g, r)
 }
 
 // backlog is [world.Lanes]. It does not know what other shards are about to send.

@@ -97,6 +97,10 @@ class Rejoin(checker.Model):
                 overwriter = s.overwriter[s.candidate_term[a], i]
                 config = s.election_config[overwriter]
                 return Terms([a, overwriter, s.committer[config]], [config, s.config[a]], [(a, i)])
+            case "tell_round" | "confirm_told_round":
+                successor = s.successor[s.candidate_term[c]]
+                config = s.election_config[successor]
+                return Terms([a, b, c, successor, s.committer[config]], [config, s.config[c]], [(a, i)])
             case "restart" | "lose_disk" | "write_tombstone":
                 return Terms([a, b, s.parent[a], s.successor[t]], [k], [(a, i)])
             case "campaign":

@@ -70,6 +70,8 @@ class State(logic.State):
     latest_barrier = Variable(0, keys=1)
     safe_barrier = Variable(0, keys=1)  # Gate.safe holds for the barriers up to this one
     confirmed_round = Variable(0, keys=1)  # a round of reads is named by the time at which it began
+    told_round = Variable(0, keys=1)  # some round of direct reads, in which it has answered with its row
+    told_config = Variable(0, keys=1)  # the members that the asker counts for that round
     safe_config = Variable(0, keys=1)  # ghost: config, when safe_barrier last rose
     lost_node_at_barrier = Variable(0, keys=1)  # ghost: lost_node, when latest_barrier was chosen
 

@@ -102,7 +102,12 @@ def report_witness(s, r, c):
 
 @action
 def answer_round(s, r, c, index):
-    _require_heard(s, r, c)
+    """For direct reads, the old process may answer after the leader has learnt of the new one.
+
+    But the asker counts it only beside a row of the leader's with the same incarnations, from after the round began.
+    """
+    if r == OLD and s.has_rule("the old process is ignored"):
+        s.require(Or(s.informed_at[c] == 0, index < s.informed_at[c]))
     base.answer_round(s, r, c, index)
 
 

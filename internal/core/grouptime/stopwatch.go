@@ -35,7 +35,7 @@ func NewStopwatch(now *world.Now) *Stopwatch { return &Stopwatch{now: now, since
 // steady reads a clock that nobody can set or speed up, and says by how much it may have been rounded down.
 func (s *Stopwatch) steady() (now, rounding time.Duration) {
 	if s.sinceBoot {
-		return time.Duration(s.now.Uptime)*time.Millisecond - s.now.Slewed, time.Millisecond
+		return s.now.Steady(), time.Millisecond
 	}
 	return s.now.Elapsed, 0
 }
@@ -44,6 +44,12 @@ func (s *Stopwatch) steady() (now, rounding time.Duration) {
 func (s *Stopwatch) Now() int64 {
 	now, _ := s.steady()
 	return (s.offset + now).Milliseconds()
+}
+
+// Offset returns the reading, less [world.Now.Steady].
+func (s *Stopwatch) Offset() time.Duration {
+	now, _ := s.steady()
+	return s.offset + now - s.now.Steady()
 }
 
 func (s *Stopwatch) offsetOf(reading int64) time.Duration {

@@ -3,6 +3,7 @@ package host
 import (
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -27,8 +28,6 @@ func (v *void) Transmit(to cluster.NodeID, _ message.Message) {
 	v.peers[to] = true
 	v.messages++
 }
-
-func (*void) SetResponder(cluster.GroupID, readindex.Responder) {}
 
 func (*void) Changed(cluster.GroupID, cluster.Group) {}
 
@@ -56,6 +55,7 @@ type stranger struct {
 
 func newStranger(m *cluster.Map, self cluster.NodeID, starting bool) stranger {
 	w := &world.World{
+		NodeChecks: readindex.NewNodeChecks(new(sync.Mutex), 1), Responders: readindex.NewResponders(new(sync.Mutex), 1, 1, nil),
 		Settings: world.Settings{Self: self, ElectionTimeout: timeout},
 		Health:   health.New(self), Disk: new(recordingDisk), Rand: rand.New(rand.NewPCG(1, 2)),
 	}

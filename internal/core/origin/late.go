@@ -56,9 +56,16 @@ func (t *Tracker) noteContact(m *message.Message) {
 	case *message.Answers:
 		sign = m.From == t.view.Leader && body.Stream == t.writes.stream
 	case *message.ReadReply:
-		sign = t.writes.idle() // it may have come from another replica
+		t.noteRead()
 	}
 	if sign {
+		t.writes.leases.confirm(!t.idle())
+	}
+}
+
+// noteRead is noteContact for a read that has been served. Its answer may have come from another replica, so it says nothing for writes.
+func (t *Tracker) noteRead() {
+	if t.writes.idle() {
 		t.writes.leases.confirm(!t.idle())
 	}
 }

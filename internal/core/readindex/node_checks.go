@@ -6,7 +6,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
-// NodeChecks confirms the rounds of all the groups that a node leads, with one message to each other node.
+// NodeChecks confirms the rounds of all the groups that a node leads, and the direct reads of all its replicas, with one message to each other node.
 //
 // When a voter's [Responder] says yes to a check, it names the edition of its node's [Responders]. Any change to
 // those makes a new edition. So if that node later names the same edition, the voter would then have said yes again.
@@ -19,11 +19,13 @@ type NodeChecks struct {
 
 	peers  map[uint64]*peer // by node
 	wanted []cluster.NodeID
+	votes  []uint64 // only saves allocations
 }
 
 type peer struct {
-	wanted          bool
-	number, edition uint64 // in its answer to the latest check
+	wanted, wantsRows bool
+	number, edition   uint64 // in its answer to the latest check
+	table             tableCopy
 }
 
 // NewNodeChecks returns those of a start that nonce names.
@@ -41,13 +43,20 @@ func (c *NodeChecks) peer(node cluster.NodeID) *peer {
 }
 
 // Ask has the next check go to these nodes too, and returns its number.
-func (c *NodeChecks) Ask(nodes []cluster.NodeID) (number uint64) {
+func (c *NodeChecks) Ask(nodes []cluster.NodeID) (number uint64) { return c.ask(nodes, false) }
+
+// AskForRows is Ask for direct reads.
+func (c *NodeChecks) AskForRows(nodes []cluster.NodeID) (number uint64) { return c.ask(nodes, true) }
+
+func (c *NodeChecks) ask(nodes []cluster.NodeID, rows bool) (number uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, node := range nodes {
-		if p := c.peer(node); !p.wanted {
+		p := c.peer(node)
+		if !p.wanted {
 			p.wanted, c.wanted = true, append(c.wanted, node)
 		}
+		p.wantsRows = p.wantsRows || rows
 	}
 	return c.sent + 1
 }
@@ -60,9 +69,13 @@ func (c *NodeChecks) Send(send func(to cluster.NodeID, body message.Body)) {
 		return
 	}
 	c.sent++
-	check := &message.NodeCheck{Nonce: c.nonce, Number: c.sent}
 	for _, node := range c.wanted {
-		c.peer(node).wanted = false
+		p := c.peer(node)
+		check := &message.NodeCheck{Nonce: c.nonce, Number: c.sent, WantsRows: p.wantsRows}
+		if p.wantsRows {
+			check.Have = p.table.version
+		}
+		p.wanted, p.wantsRows = false, false
 		send(node, check)
 	}
 	c.wanted = c.wanted[:0]
@@ -72,8 +85,15 @@ func (c *NodeChecks) Send(send func(to cluster.NodeID, body message.Body)) {
 func (c *NodeChecks) Receive(from cluster.NodeID, answer *message.NodeCheckResp) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if p := c.peer(from); answer.Nonce == c.nonce && answer.Number > p.number {
+	if answer.Nonce != c.nonce {
+		return
+	}
+	p := c.peer(from)
+	if answer.Number > p.number {
 		p.number, p.edition = answer.Number, answer.Edition
+		c.heard++
+	}
+	if p.table.take(answer) {
 		c.heard++
 	}
 }

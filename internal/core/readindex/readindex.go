@@ -4,6 +4,8 @@
 // before the round began: a leader asks a majority whether it still leads, and
 // a follower asks the leader. A read may be answered from any state that has
 // reached the index of a round that began after the read arrived.
+//
+// A node with many groups finds the indexes for its own reads without such rounds; see [NodeChecks.Confirm].
 package readindex
 
 import (

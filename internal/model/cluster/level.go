@@ -45,6 +45,8 @@ const (
 
 	KnownProxyLevel Level = 12 // a proxy gets nothing of a collection until it has shown that it knows them
 
+	DirectReadLevel Level = 12 // the answer to a node check has rows, by which any replica confirms its node's reads
+
 	ArchiveTimeLevel  Level = 12 // leaders tell an archiver the time
 	ArchivePatchLevel Level = 12 // an archive can have later copies of single groups
 )
