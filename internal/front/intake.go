@@ -67,6 +67,9 @@ func (in *intake) decide(now time.Duration, r *request.Request, stalled int) dec
 		return take
 	}
 	overTotal := in.overTotal(own)
+	if overTotal && in.clientKeeps && own < flow.MostOverdraft && r.Kind == request.Write && r.Write.EndsHold() {
+		return take // it would only come again, and new work yields to its queue
+	}
 	overCredit := !in.clientKeeps && own >= in.credit.Limit(now, g.grant())
 	switch {
 	case overTotal && (r.FailFast || in.clientKeeps && r.Kind == request.Read):

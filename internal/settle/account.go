@@ -31,6 +31,13 @@ func (s *share) moveTo(now Time, a *account) {
 	*s = share{at: a}
 }
 
+// lendAllowance comes before the group uses another node than its usual one. It needs room there for questions too.
+func (s *share) lendAllowance(now Time, a *account) {
+	if s.at != nil {
+		a.outbox.trustAtMost(now, 2*s.at.outbox.allowance(now))
+	}
+}
+
 func (g *Group[T]) account(node cluster.NodeID) *account {
 	if a := g.share.at; a != nil && a.node == node { // the others have left the cache
 		return a

@@ -47,6 +47,7 @@ type Turn struct {
 	ticket  Ticket
 	cost    int
 	queued  Time
+	called  Time // when the request was submitted
 	refused bool
 }
 
@@ -84,7 +85,20 @@ func (o *Outbox) Next(now Time) (_ Turn, ok bool) {
 
 func (o *Outbox) hasTurn(now Time) bool {
 	lane := *o.nextLane()
-	return len(lane) > 0 && o.window.admits(now, o.outstanding, lane[0].cost)
+	return len(lane) > 0 && o.window.admits(now, o.outstanding-o.overdraft(now), lane[0].cost)
+}
+
+// overdraftStep is about the cost of a confirm.
+const overdraftStep = 8
+
+// overdraft returns the cost by which the first lane may pass the window: a step for each target that its oldest request has waited.
+// Windows tend to equal shares, but a client that has won many holds needs more than that to end them.
+// The queue that this makes at the node takes the room from other clients' new work.
+func (o *Outbox) overdraft(now Time) int {
+	if len(o.first) == 0 {
+		return 0
+	}
+	return min(overdraftStep*int((now-o.first[0].called)/o.window.target()), flow.MostOverdraft)
 }
 
 func (o *Outbox) nextLane() *[]Turn {
@@ -162,6 +176,22 @@ func (o *Outbox) inherit(now Time, cost int) {
 	w.usual.Served(w.service, 0, cost, flow.Grant{Span: usualSpan})
 	w.earned = w.left(now) + float64(cost)*float64(max(w.span, w.target()))/float64(usualSpan)
 	w.answered = max(w.answered, now)
+}
+
+// trustAtMost bounds the allowance for a while, unless the node has lately answered. Otherwise its
+// report may be that of an idle node, and hundreds of clients that come to it together would each take all of that.
+func (o *Outbox) trustAtMost(now Time, allowance int) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if w := &o.window; now-w.answered > w.timeout+w.round() {
+		w.borrowed, w.borrowedUntil = allowance, now+borrowTimeouts*w.timeout
+	}
+}
+
+func (o *Outbox) allowance(now Time) int {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.window.allowance(now)
 }
 
 // withdraw says that a request waits no longer.

@@ -311,7 +311,12 @@ func TestInAnOverloadTheDoorShutsButNotOnConfirms(t *testing.T) {
 
 // To refuse a resumed write would leave its fate unknown, and to refuse a confirm would turn away a buyer who has a seat.
 func TestInAnOverloadOnlyOrdinaryRequestsAreClearedFromTheQueue(t *testing.T) {
-	s := narrowed(t)
+	s := newStory(t)
+	large := settled
+	large.Cost = 2 * flow.MostOverdraft // so that nothing passes it
+	s.submit('a', large)
+	s.narrow()
+	s.lines = nil
 	s.inLastingOverload()
 	s.submit('h', s.byDefault())
 	s.submit('b', resumed)
@@ -321,7 +326,7 @@ func TestInAnOverloadOnlyOrdinaryRequestsAreClearedFromTheQueue(t *testing.T) {
 	s.waitBehindOthers(4 * time.Second)
 	s.answer("n1 REQ a", committed)
 	s.answer("n1 REQ b", committed)
-	s.expect("a is committed", "n1 REQ b", "b is committed", "n1 REQ C FAILFAST TERM 3")
+	s.expect("a is committed", "n1 REQ b", "n1 REQ C FAILFAST TERM 3", "b is committed")
 }
 
 func TestAConfirmIsTakenUpToTwiceMaxPending(t *testing.T) {

@@ -36,6 +36,22 @@ func TestWindowsDoNotCollapseBeforeAQueueThatTheyCannotShorten(t *testing.T) {
 	}
 }
 
+// What waits for the peers fills the node's total, which would shrink with what is then served.
+func TestANodeTakesTheSharesThatItHasAssured(t *testing.T) {
+	long(t)
+	f := newFleet(1, 1)
+	f.delay, f.confirms, f.sheds = 3*ms, 6, true
+	for range 470 {
+		f.join(0)
+	}
+	f.offer(2*capacity, time.Second)
+	f.peers = 300 * ms
+	f.offer(2*capacity, 3*time.Second)
+	if last, _ := f.offer(2*capacity, time.Second); last.served < most(30, time.Second) || f.shed > 0 {
+		t.Errorf("%d were served in the last second, and %d turned away in all", last.served, f.shed)
+	}
+}
+
 func TestASurgeIsRefusedAtNodesThatJudgeNoOverload(t *testing.T) {
 	long(t)
 	f := sale(4, 5*ms)

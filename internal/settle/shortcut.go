@@ -57,6 +57,7 @@ func (g *Group[T]) Way() Way {
 func (g *Group[T]) OpenShortcut(now Time, w Way) Shortcut {
 	a := g.account(w.Node)
 	if a != g.share.at {
+		g.share.lendAllowance(now, a)
 		g.share.moveTo(now, a)
 	}
 	g.post(now, a, posting{})

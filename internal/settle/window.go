@@ -19,6 +19,9 @@ type window struct {
 	report     flow.Report
 	overloaded bool // as of the latest answer
 
+	borrowed      int // see [Outbox.trustAtMost]
+	borrowedUntil Time
+
 	earned  float64       // the cost that is served in a span, by the latest round of answers
 	flight  int           // the cost that was outstanding when the latest request went
 	usual   flow.Credit   // the cost that was served in the last usualSpan of service
@@ -30,8 +33,9 @@ type window struct {
 }
 
 const (
-	usualSpan     = 500 * time.Millisecond
-	shortestRound = time.Millisecond
+	usualSpan      = 500 * time.Millisecond
+	borrowTimeouts = 5 // by then the node has counted its new clients
+	shortestRound  = time.Millisecond
 )
 
 // target is how long requests should queue at a node that is saturated. A question about a write waits behind them.
@@ -99,7 +103,14 @@ func (w *window) limit(now Time) int {
 		earned = max(earned, w.servesIn(min(2*w.way(), w.longestWay())))
 	}
 	assured := int(float64(w.report.Share) * min(w.round(), w.longestWay()).Seconds())
-	return min(max(w.report.Allowance+earned, assured), widestWindow)
+	return min(max(w.allowance(now)+earned, assured), widestWindow)
+}
+
+func (w *window) allowance(now Time) int {
+	if now < w.borrowedUntil {
+		return min(w.report.Allowance, w.borrowed)
+	}
+	return w.report.Allowance
 }
 
 // left returns what is left of the earned cost, which fades once answers are overdue.

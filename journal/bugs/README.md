@@ -729,3 +729,4 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [nohup-1. A test inherited an ignored hang-up](nohup-1-a-test-inherited-an-ignored-hang-up.md)
 - [surge-4. `SlowestAttempt` timed attempts that were never sent](surge-4-unsent-attempts-were-timed.md)
 - [tail-1. An archive without its last files restored with 0](tail-1-an-archive-without-its-last-files.md) **limit**
+- [surge-1. Confirms waited out their timeout, and writes ended as `Unknown` with no cut](surge-1-confirms-waited-out-their-timeout.md)

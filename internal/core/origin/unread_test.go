@@ -46,3 +46,24 @@ func TestAWriteThatWasCaughtUnreadIsNotCancelledWithoutAQueue(t *testing.T) {
 		t.Errorf("it forwarded %v", f)
 	}
 }
+
+func TestACaughtConfirmWithinItsClientsCreditIsNotCancelled(t *testing.T) {
+	confirm := command.NewTxn(nil, command.ReplySum).With(command.Step{Op: command.IfEqual, Key: []byte("seat")})
+	for credited, want := range map[bool]command.Kind{true: command.Txn, false: command.Void} {
+		b := &busy{unheard: newUnheard(2, 3)}
+		b.w.Network, b.write = b, b.writeFrom(1).Write
+		b.Flush()
+		b.w.Now.Running += max(unheardTimeout, leastBacklogTimeout)
+		b.view.alive = b.w.Now.Running
+		b.writes.answers(&message.Answers{Stream: b.writes.stream, Term: 2, Grant: flow.Grant{Allowance: 1, Span: time.Millisecond}})
+		b.commitAll()
+
+		b.forwarded = nil
+		b.writeFrom(1)
+		b.Submit(&request.Request{Kind: request.Write, Write: confirm, ID: outcome.NewID(1, 3, 0), CaughtBy: 2, Credited: credited, Source: 2, Owner: b.unheard})
+		b.Flush()
+		if f := b.forwarded; len(f) != 2 || f[1].Write.Kind() != want {
+			t.Errorf("credited: %v; it forwarded %v", credited, f)
+		}
+	}
+}

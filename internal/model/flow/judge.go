@@ -42,7 +42,7 @@ const (
 	// The evidence grows by at most so many times the time that passes.
 	steepest = 2
 
-	leastServed      = 256 // in a period; fewer leave too much to chance
+	leastCost        = 256 // served or offered in a period; less leaves too much to chance
 	servedPerRefusal = 8   // at most, for an overload to last
 )
 
@@ -72,7 +72,7 @@ func (j *Judge) Hear(now, timeout time.Duration, d Demand) {
 	}
 	j.served, j.usual, j.offered = j.served+d.Served, j.usual+d.Usual, j.offered+d.Offered
 	j.backlog += float64(d.Served) * float64(d.Backlog)
-	if now-j.began < timeout/2 || j.served < leastServed {
+	if now-j.began < timeout/2 || j.served == 0 || max(j.served, j.offered) < leastCost {
 		return
 	}
 	able := max(j.served, j.usual)

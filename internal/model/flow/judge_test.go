@@ -57,3 +57,14 @@ func TestADemandIsReadAsItWasWritten(t *testing.T) {
 		}
 	}
 }
+
+// One of thousands of clients is served a few calls a second, however many it is offered.
+func TestAClientThatIsHardlyServedProvesAnOverload(t *testing.T) {
+	var j Judge
+	for i := range time.Duration(20) {
+		j.Hear(time.Hour+i*100*time.Millisecond, 200*time.Millisecond, Demand{Served: 5, Usual: 5, Offered: 100, Backlog: i * 2 * time.Second})
+	}
+	if j.Until == 0 {
+		t.Error("after 2 s, it has found none")
+	}
+}

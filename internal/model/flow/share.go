@@ -36,3 +36,6 @@ func (p *peak) share(senders float64) int {
 	dropped := max(bits.Len(share)-3, 0)
 	return int(share >> dropped << dropped)
 }
+
+// MostOverdraft is the cost that a client may have outstanding for the sake of its confirms and releases, however full the receiver is.
+const MostOverdraft = Trust / 4

@@ -35,7 +35,7 @@ type Request struct {
 	ID       outcome.ID    // Write, Fate; a Write that has none is given one
 	Write    command.Write // Write
 	FailFast bool          // Write: make one attempt only
-	Credited bool          // Write: it counts against a credit that its client keeps for the group
+	Credited bool          // Write: it counts against a credit that its client keeps
 	Term     uint64        // Write with FailFast: the fence, or 0 for any one term. Fate: the term asked about
 	Since    uint64        // Write: a term that the caller knew before the first attempt under ID, or 0
 	CaughtBy uint64        // Write: a term at whose election it probably waited unread in its connection, EndlessTerm if that is not known yet, or 0
