@@ -3,13 +3,10 @@ package engine
 import (
 	"context"
 	"math/rand/v2"
-	"runtime"
 	"slices"
 	"sync/atomic"
-	"syscall"
 	"time"
 
-	rawsocket "github.com/tallyhoe/verdict/internal/network/socket"
 	"github.com/tallyhoe/verdict/internal/settle"
 )
 
@@ -44,7 +41,7 @@ func (p *prober) poll(now settle.Time, d *directory, view settle.View) {
 	}
 	for _, i := range rand.Perm(len(d.nodes)) {
 		n := d.nodes[i]
-		if !view[n.id].Silent {
+		if !view[n.id].Silent && (p.client.turn() == 0 || !n.isUnreached(now)) {
 			continue
 		}
 		if stalled := n.stalledConns(now, timeout); len(stalled) > 0 {
@@ -82,23 +79,6 @@ func (n *node) stalledConns(now settle.Time, electionTimeout time.Duration) (sta
 		}
 	}
 	return stalled
-}
-
-// showsAcks reports whether the kernel tells what the node's machine acknowledges. A forwarded port speaks only for itself.
-func (c *conn) showsAcks() bool {
-	_, visible := rawsocket.Unwrap(c.socket.Conn).(syscall.Conn)
-	return visible && runtime.GOOS == "linux" && c.node.client.relay.Load() == nil
-}
-
-// isAcknowledged reports whether the node's machine is seen to have taken all that c has sent.
-func (c *conn) isAcknowledged() bool {
-	return c.showsAcks() && rawsocket.Unacknowledged(c.socket.Conn) == 0
-}
-
-// isKeptUp reports whether the node's machine is seen to have acknowledged something within d, or TCP has had to repeat nothing.
-func (c *conn) isKeptUp(d time.Duration) bool {
-	in := rawsocket.Inspect(rawsocket.Unwrap(c.socket.Conn)).Input()
-	return c.showsAcks() && (in.SinceAck < d || in.Unanswered <= 1)
 }
 
 // silentSince reports whether c has owed a reply since t, and has shown no sign of life.
