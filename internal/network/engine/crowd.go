@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/flow"
+	"github.com/tallyhoe/verdict/internal/settle"
 )
 
 // hearCrowd takes the number of a node's tagged connections.
@@ -23,4 +24,10 @@ func (rc *receiver) hearCrowd(conns int64) {
 // turn returns the client's [flow.Turn]. Every wait after which it would ask or dial again is longer by that.
 func (c *Client) turn() time.Duration {
 	return flow.Turn(int(c.crowd.Load()) / max(c.opts.Connections, 1))
+}
+
+// takeTurn is [settle.Config.TakeTurn].
+func (c *Client) takeTurn(now settle.Time) bool {
+	turn, last := c.turn(), c.turnTaken.Load()
+	return turn == 0 || now-settle.Time(last) >= turn && c.turnTaken.CompareAndSwap(last, int64(now))
 }

@@ -41,7 +41,7 @@ func (p *prober) poll(now settle.Time, d *directory, view settle.View) {
 	}
 	for _, i := range rand.Perm(len(d.nodes)) {
 		n := d.nodes[i]
-		if !view[n.id].Silent && (p.client.turn() == 0 || !n.isUnreached(now)) {
+		if !view[n.id].Silent {
 			continue
 		}
 		if stalled := n.stalledConns(now, timeout); len(stalled) > 0 {
