@@ -37,7 +37,7 @@ func writeOutTags(cmd *cobra.Command, path string, choice *restoreChoice, tags [
 	if x.Keys == 0 {
 		return errors.New("no key had such a tag then; give a tag or a pattern of tags, such as 'gig42:*', and perhaps an earlier --until")
 	}
-	if err := out.Flush(); err != nil {
+	if err := cmp.Or(x.Finish(), out.Flush()); err != nil {
 		return err
 	}
 	notes := cmd.ErrOrStderr()
@@ -62,11 +62,11 @@ func refuseFoundingFlags(cmd *cobra.Command) (err error) {
 
 func extractFrom(cmd *cobra.Command, path string, choice *restoreChoice, x *bulk.Extract) (backup.Header, error) {
 	if archiver.IsArchive(path) {
-		store, err := archiver.OpenStore(path)
+		point, err := choice.choose(cmd.Context(), path, cmd.ErrOrStderr())
 		if err != nil {
 			return backup.Header{}, err
 		}
-		replayed, err := archiver.Replay(cmd.Context(), store, choice.until)
+		replayed, err := point.Replay(cmd.Context())
 		if err != nil {
 			return backup.Header{}, err
 		}

@@ -49,8 +49,10 @@ type Report struct {
 	FloorP99       impact.Millis `json:"floor_p99_ms"`
 	LoadedFloorP50 impact.Millis `json:"loaded_floor_p50_ms"`
 	LoadedFloorP99 impact.Millis `json:"loaded_floor_p99_ms"`
+	MostPackets    float64       `json:"most_packets_per_s"` // that a server took in and answered, on average
 
 	Phases     []Phase       `json:"phases"`
+	Stages     []Stage       `json:"stages"`
 	AtNodes    AtNodes       `json:"at_nodes"`
 	ArchiveLag impact.Millis `json:"archive_lag_ms,omitempty"` // the most that the loss of all servers could have cost
 
@@ -134,6 +136,7 @@ func newReport(rec *records) *Report {
 			r.Problems = append(r.Problems, err.Error())
 		}
 	}
+	r.Stages = requestStages(rec, r.Faults)
 	r.judge()
 	return r
 }
@@ -172,6 +175,7 @@ func (r *Report) addEvents(rec *records) {
 		if e.Floor != nil {
 			probes.Bare.Add(&e.Floor.Bare)
 			probes.Loaded.Add(&e.Floor.Loaded)
+			r.MostPackets += math.Round(e.Floor.Packets / float64(r.Servers))
 		}
 		if e.Problem != "" {
 			r.Problems = append(r.Problems, name+": "+e.Problem)
