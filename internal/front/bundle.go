@@ -45,8 +45,8 @@ type member struct {
 
 // openReads is the reads in a connection's batch that others may join.
 type openReads struct {
-	reads   []openRead
-	byGroup []uint16 // each group's place in reads, from 1, or 0
+	byGroup []openRead
+	groups  []cluster.GroupID // that have one
 }
 
 type openRead struct {
@@ -54,13 +54,12 @@ type openRead struct {
 	cmd  *syntax.Command
 }
 
-// openReadCost is for each group.
-const openReadCost = 18
+const openReadCost = 20
 
 // StartValuesRead starts a read of the values of some keys of one slot.
 func (p *Pipeline) StartValuesRead(cmd *syntax.Command, slot int, keys [][]byte, f Form) {
 	g := p.GroupOf(slot)
-	if o := &p.open; len(o.reads) > 0 && o.byGroup[g] != 0 && p.join(o.reads[o.byGroup[g]-1], cmd, keys) {
+	if p.open.byGroup != nil && p.join(p.open.byGroup[g], cmd, keys) {
 		return
 	}
 	k := p.NewRead(slot, keys, nil, f)
@@ -75,31 +74,29 @@ func (p *Pipeline) StartValuesRead(cmd *syntax.Command, slot int, keys [][]byte,
 func (p *Pipeline) openToOthers(g cluster.GroupID, read openRead) {
 	o := &p.open
 	if o.byGroup == nil {
-		o.byGroup = make([]uint16, p.env.Groups)
+		o.byGroup = make([]openRead, p.env.Groups)
 	}
-	if at := o.byGroup[g]; at != 0 {
-		o.reads[at-1].call.closeBundle()
-		o.reads[at-1] = read
+	if earlier := o.byGroup[g].call; earlier != nil {
+		earlier.closeBundle()
 	} else {
-		o.reads = append(o.reads, read)
-		o.byGroup[g] = uint16(len(o.reads))
+		o.groups = append(o.groups, g)
 	}
+	o.byGroup[g] = read
 }
 
 // closeAll must come before the batch is submitted.
 func (o *openReads) closeAll() {
-	for _, read := range o.reads {
-		read.call.closeBundle()
-		o.byGroup[read.call.Request().Group] = 0
+	for _, g := range o.groups {
+		o.byGroup[g].call.closeBundle()
+		o.byGroup[g] = openRead{}
 	}
-	clear(o.reads)
-	o.reads = o.reads[:0]
+	o.groups = o.groups[:0]
 }
 
 // join adds a read to first's call, if it may, and reports whether it has.
 func (p *Pipeline) join(first openRead, cmd *syntax.Command, keys [][]byte) bool {
 	k := first.call
-	if k.Version != p.Version {
+	if k == nil || k.Version != p.Version {
 		return false
 	}
 	r, want := k.Request(), len(keys)*int(p.guess)
@@ -117,7 +114,7 @@ func (p *Pipeline) join(first openRead, cmd *syntax.Command, keys [][]byte) bool
 
 	work := flow.ReadCost(command.ValuesHeader + len(b.query) - len(r.Query))
 	k.work += int32(work)
-	p.work[r.Group] += int32(work)
+	p.loads[r.Group].work += int32(work)
 	p.intake.outstanding += work
 
 	r.Query, r.Joined = b.query, r.Joined+1

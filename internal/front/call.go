@@ -30,17 +30,15 @@ type Call struct {
 
 	Style // the connection's, when the command came
 
-	command *Label
-	tag     int64 // its number on a tagged connection, or 0
-	turn    int64 // among its connection's writes with ONCE
-
-	// These share a line of the cache with the start of the request, since a shard uses them to hand it back.
 	pipeline   *Pipeline
+	command    *Label
 	state      callState
-	incomplete bool // it has yet to fetch a response
-	once       bool // its write has ONCE
-	first      bool // it goes before those that wait for credit
-	unleased   bool // its write has REQ, and may follow one with ONCE
+	incomplete bool  // it has yet to fetch a response
+	once       bool  // its write has ONCE
+	first      bool  // it goes before those that wait for credit
+	unleased   bool  // its write has REQ, and may follow one with ONCE
+	tag        int64 // its number on a tagged connection, or 0
+	turn       int64 // among its connection's writes with ONCE
 	one        [1]request.Request
 
 	cost          int   // as charged to the connection

@@ -80,7 +80,7 @@ func (p *Pipeline) releaseCredit(k *Call) {
 		p.intake.first -= int(k.work)
 	}
 	if k.tag != 0 {
-		p.work[r.Group] -= k.work
+		p.loads[r.Group].work -= k.work
 	}
 	k.work = 0
 }

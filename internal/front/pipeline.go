@@ -86,7 +86,6 @@ type Pipeline struct {
 	deferrals deferrals
 	guess     guess
 	loads     []groupLoad // if tagged
-	work      []int32     // likewise: of each group, as the intake counts it. Reads touch only this, so it is dense
 	stalled   stalledSum
 	overfull  bool // the command that is being executed found the account full
 	exemption exemption
@@ -150,7 +149,6 @@ func (p *Pipeline) step(now time.Duration) (more bool) {
 // collectUntil collects calls until none is left, or the output has come to full.
 func (p *Pipeline) collectUntil(full int64) {
 	if len(p.uncollected) > 0 {
-		expect(p.uncollected)
 		p.pushGrant()
 		p.pushBusy()
 		p.pushClients()
@@ -159,30 +157,13 @@ func (p *Pipeline) collectUntil(full int64) {
 	for len(p.uncollected) > 0 && p.Out.appended < full {
 		calls := p.uncollected
 		last := len(calls) - 1
-		if last >= callsAhead {
-			prefetch.Object(calls[callsAhead])
-		}
-		if last >= itemsAhead {
-			prefetch.Bytes(calls[itemsAhead].Request().Items)
-		}
+		prefetch.Object(calls[min(6, last)])
+		prefetch.Bytes(calls[min(3, last)].Request().Items)
 		if next := calls[min(1, last)]; next.bundle != nil {
 			prefetch.All(next.Request().Items)
 		}
 		p.uncollected = calls[1:]
 		p.collect(calls[0])
-	}
-}
-
-// So many calls before its turn, a call is prefetched, and then its answer.
-const callsAhead, itemsAhead = 6, 3
-
-// expect prefetches the first calls of a list, which are all that most lists have.
-func expect(calls []*Call) {
-	for _, k := range calls[:min(callsAhead, len(calls))] {
-		prefetch.Object(k)
-	}
-	for _, k := range calls[:min(itemsAhead, len(calls))] {
-		prefetch.Bytes(k.Request().Items)
 	}
 }
 
@@ -236,7 +217,7 @@ func (p *Pipeline) advanceQueue() {
 func (p *Pipeline) dropTables() {
 	p.finished.swap(nil)
 	p.taken, p.uncollected = nil, nil
-	p.batch, p.loads, p.work, p.slots, p.mostCalls = nil, nil, nil, slotOrder{}, 0
+	p.batch, p.loads, p.slots, p.mostCalls = nil, nil, slotOrder{}, 0
 	p.open, p.deferrals.bySlot = openReads{}, nil
 }
 

@@ -24,24 +24,24 @@ const errOthersWait syntax.Failure = "NOTREADY this connection is full of comman
 // A groupLoad is a tagged connection's unanswered writes and questions for one group.
 type groupLoad struct {
 	cost  int32
+	work  int32         // as the intake counts it, and with the reads
 	moved bool          // it was empty or has had an answer, after since was set
 	waits bool          // as last judged
 	since time.Duration // of the server's uptime
 }
 
-// groupLoadCost includes the group's work.
-const groupLoadCost = 20
+const groupLoadCost = 24
 
 // noteStart adds a tagged call to its group's load.
 func (p *Pipeline) noteStart(k *Call) {
 	if p.loads == nil {
-		p.loads, p.work = make([]groupLoad, p.env.Groups), make([]int32, p.env.Groups)
+		p.loads = make([]groupLoad, p.env.Groups)
 	}
-	p.work[k.Request().Group] += k.work
+	load := &p.loads[k.Request().Group]
+	load.work += k.work
 	if k.kind() == request.Read {
 		return
 	}
-	load := &p.loads[k.Request().Group]
 	load.moved = load.moved || load.cost == 0
 	k.load = int32(k.cost)
 	load.cost += k.load
@@ -89,7 +89,7 @@ func (p *Pipeline) stalledWork() (sum int) {
 	p.waitingCost()
 	for g, load := range p.loads {
 		if load.waits || p.told.Groups[g].Leader == 0 {
-			sum += int(p.work[g])
+			sum += int(load.work)
 		}
 	}
 	p.stalled = stalledSum{p.Now, p.intake.outstanding, sum}

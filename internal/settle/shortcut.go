@@ -80,9 +80,6 @@ func (r *Request[T]) MayTakeShortcut() bool {
 	return ordinary && r.Deadline == 0
 }
 
-// Outbox returns that of the node that s leads to.
-func (s *Shortcut) Outbox() *Outbox { return s.outbox }
-
 // Enter counts a new request as outstanding, if it need not wait. The driver must then send it.
 func (s *Shortcut) Enter(now Time, cost int) bool { return s.outbox.enterAtOnce(now, cost) }
 

@@ -19,7 +19,6 @@ type worker struct {
 	translator   translator
 	meter        meter
 	inbox        inbox
-	timer        *time.Timer // for await
 
 	calls, spare []*Call // all that it ever made; those not in use
 	open         int     // calls that it is waiting for
@@ -189,15 +188,11 @@ func (w *worker) record(c *Call, a Answer, end moment) {
 // await waits for answers and collects them. It reports false if none came
 // before the deadline or the end of ctx.
 func (w *worker) await(ctx context.Context, deadline moment) bool {
-	if w.timer == nil {
-		w.timer = time.NewTimer(0)
-	}
-	w.timer.Reset(deadline - w.sale.clock.now())
 	select {
 	case <-w.inbox.bell:
 		w.collect()
 		return true
-	case <-w.timer.C:
+	case <-time.After(deadline - w.sale.clock.now()):
 	case <-ctx.Done():
 	}
 	return false

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sync"
 	"time"
-	"unsafe"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
@@ -28,10 +27,8 @@ type directCalls struct {
 	mu        sync.Mutex
 	count     int // each read in a bundle counts
 	armed     bool
-	free      *directCall
+	free      []*directCall
 	shortcuts []shortcut // by group
-
-	outbox, conn prefetch.Hint // of the latest call; the next most likely has the same home
 
 	all   []*directCall
 	timer *time.Timer
@@ -46,8 +43,7 @@ type shortcut struct {
 
 // A directCall is what its group would need to adopt it.
 type directCall struct {
-	caller  Caller      // nil while it is free
-	next    *directCall // the next that is
+	caller  Caller // nil while it is free
 	sent    settle.Time
 	use     uint32 // counts the calls that it has ended
 	group   cluster.GroupID
@@ -63,15 +59,21 @@ type directCall struct {
 	body   []byte
 	id     outcome.ID
 	ticket settle.Ticket // once it is adopted
-	small  [80]byte      // for the body of a read
+	small  [88]byte      // for the body of a read
 }
 
 // submitDirect sends the request that fill describes by g's shortcut, and reports whether it could.
 func (c *Client) submitDirect(id cluster.GroupID, now settle.Time, fill func(*Request)) (h Handle, ok bool) {
+	prefetch.Object(&c.direct.shortcuts[id])
 	spare := spareRequests.Get().(*spareRequest)
 	defer spare.recycle(spare.Data.Body)
 	r, g := &spare.Request, c.groups[id]
-	call, use, n, fence := c.enterDirect(id, now, r, fill)
+	fill(r)
+	r.Cost, r.Spread = costOf(r), c.opts.SpreadReads
+	if !r.MayTakeShortcut() || len(r.Data.Body) > largestDirect || c.overfull() {
+		return h, false
+	}
+	call, use, n, fence := c.enterDirect(id, now, r)
 	if call == nil {
 		return h, false
 	}
@@ -89,31 +91,25 @@ func (c *Client) submitDirect(id cluster.GroupID, now settle.Time, fill func(*Re
 	return Handle{group: g, direct: call, use: use}, true
 }
 
-// enterDirect fills r in and makes it a direct call, unless it returns nil. It returns where to send it, and with which fence.
-func (c *Client) enterDirect(id cluster.GroupID, now settle.Time, r *Request, fill func(*Request)) (call *directCall, use uint32, to *node, fence uint64) {
+// enterDirect makes r a direct call, unless it returns nil. It returns where to send it, and with which fence.
+func (c *Client) enterDirect(id cluster.GroupID, now settle.Time, r *Request) (call *directCall, use uint32, to *node, fence uint64) {
 	d := &c.direct
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	s := &d.shortcuts[id]
-	prefetch.Object(s) // the connection's reader has had all these last
-	prefetch.Object(d.free)
-	d.outbox.Own(unsafe.Sizeof(settle.Outbox{}))
-	d.conn.Own(unsafe.Offsetof(conn{}.awaited))
-	if s.node == nil {
+	if s.node == nil || d.count+r.Joined >= settle.MostDirect {
 		return nil, 0, nil, 0
 	}
-	fill(r)
-	r.Cost, r.Spread = costOf(r), c.opts.SpreadReads
-	fits := len(r.Data.Body) <= largestDirect && d.count+r.Joined < settle.MostDirect && !c.overfull()
-	if !fits || !r.MayTakeShortcut() || !s.Enter(now, r.Cost) {
+	if len(d.free) == 0 {
+		d.all = append(d.all, new(directCall))
+		d.free = append(d.free, d.all[len(d.all)-1])
+	}
+	call = d.free[len(d.free)-1]
+	prefetch.Object(call)
+	if !s.Enter(now, r.Cost) {
 		return nil, 0, nil, 0
 	}
-	if d.free == nil {
-		d.free = new(directCall)
-		d.all = append(d.all, d.free)
-	}
-	call, d.free, d.count, s.calls = d.free, d.free.next, d.count+1+r.Joined, s.calls+1
-	d.outbox, d.conn = prefetch.At(s.Outbox()), prefetch.At(s.node.conns[0].Load())
+	d.free, d.count, s.calls = d.free[:len(d.free)-1], d.count+1+r.Joined, s.calls+1
 	call.take(r)
 	call.group, call.sent = id, now
 	if !d.armed {
@@ -154,7 +150,7 @@ func (d *directCalls) remove(call *directCall) {
 	if len(call.body) > len(call.small) {
 		directBodies.Put((*[largestDirect]byte)(call.body[:largestDirect]))
 	}
-	call.caller, call.next, call.body = nil, nil, nil
+	call.caller, call.body = nil, nil
 	d.count -= 1 + int(call.joined)
 	d.shortcuts[call.group].calls--
 }
@@ -174,7 +170,7 @@ func (rc *receiver) finishDirect(x *exchange, o outcome.Outcome, err error) bool
 	woken := d.shortcuts[call.group].Served(rc.now, took, int(call.cost))
 	d.remove(call)
 	call.use++
-	call.next, d.free = d.free, call
+	d.free = append(d.free, call)
 	d.mu.Unlock()
 
 	c.noteServed(rc.now)
