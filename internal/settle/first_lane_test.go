@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/flow"
 )
 
@@ -90,5 +91,31 @@ func TestNoWriteIsSentWithoutTimeToLearnItsFate(t *testing.T) {
 	s.answer("n1 REQ a", noLeader)
 	if sent := s.count("REQ a"); sent != 1 {
 		t.Errorf("it was sent %d times, though under two rounds were left", sent)
+	}
+}
+
+func TestAStuckGroupDoesNotEscapeTheWindow(t *testing.T) {
+	s := narrowed(t)
+	for range 1000 {
+		s.submit('b', settled)
+	}
+	s.wait(2 * electionTimeout)
+	if sent := s.count("REQ b"); !s.stuck || sent > narrowCredit {
+		t.Errorf("stuck is %t, and %d more were sent", s.stuck, sent)
+	}
+}
+
+func TestALongRoundAtAHomeIsNoStall(t *testing.T) {
+	s := newStory(t)
+	s.SetHomes(Homes{Order: []cluster.NodeID{2}})
+	s.submit('z', settled)
+	s.now += electionTimeout
+	s.answer("n2 REQ z", committed)
+	for range crowdsHome {
+		s.submit('a', settled)
+	}
+	s.now += electionTimeout / 2
+	if s.submit('b', settled); s.stuck {
+		t.Error("half a round without an answer has taken the group from its window, and from the judge of overloads")
 	}
 }

@@ -58,10 +58,14 @@ func (r *route) nearby() *peer {
 func (g *Group[T]) entrance() *peer { return g.route.best() }
 
 // burdens reports whether the group has stalled, and has a third of all that is out or waits at its home.
-// All groups share that window, so it would soon hold up the others.
+// All groups share that window, so it would soon hold up the others. A long round is no stall.
 func (g *Group[T]) burdens(now Time, home *peer) bool {
 	stalled := g.pending.len >= crowdsHome && now-max(g.pending.first.Started, g.progress, g.owed) >= g.timeout()/2
-	return stalled && 3*(g.outstanding+g.held.queued) > g.account(home.node).outbox.load()
+	if !stalled {
+		return false
+	}
+	o, own := g.account(home.node).outbox, g.outstanding+g.held.queued
+	return 3*own > o.load() && now-g.progress >= 2*o.state(now).Round
 }
 
 // destination returns where r's next step is to be taken.

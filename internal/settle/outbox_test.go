@@ -448,7 +448,7 @@ func TestAGroupThatDoesNotServeGivesUpTheWindow(t *testing.T) {
 		p.a.wait(resolution)
 		p.takeTurns()
 	}
-	if sent := p.a.count("GET"); sent != unservedCost-narrowCredit {
+	if sent := p.a.count("GET"); sent != narrowCredit { // which makes twice the window
 		t.Errorf("it has sent %d more", sent)
 	}
 	p.b.now = p.a.now

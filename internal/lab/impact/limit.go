@@ -16,6 +16,7 @@ func (s *Sale) judgeLimit(row *Row) {
 	unknown, again := total.Unknown+total.Unanswered, s.usualP99Again(f.End, row.UsualP99)
 	row.Note = fmt.Sprintf("serves %.0f%% of capacity; %d unknown; %d deposed; usual after %.0f ms; %v; the generator lagged by %v",
 		100*share, unknown, f.Deposed, float64(MillisOf(again)), f.Surge, f.Surge.SendDelay)
+	row.Require("usual", row.UsualP99.within(Pair{MillisOf(2 * s.ElectionTimeout), MillisOf(2 * s.ElectionTimeout)})) // or any latency would pass for it
 	row.Require("unknown", unknown == 0)
 	row.Require("confirms", f.Surge.EndsRefused == 0)
 	row.Require("served", share >= 0.8)
