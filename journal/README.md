@@ -360,3 +360,5 @@ Models wrote and checked all of it. An entry describes the code of its time, and
 - [537. A check of the untimed tests](537-a-check-of-the-untimed-tests.md)
 - [538. Three holes in an undo](538-three-holes-in-an-undo.md)
 - [520. A read takes one round trip](520-a-read-takes-one-round-trip.md)
+- [530. Calls that skip their group](530-calls-that-skip-their-group.md)
+- [531. What is left of a call](531-what-is-left-of-a-call.md)
