@@ -145,10 +145,10 @@ func (g *Group[T]) doubtHosts(now Time) {
 	}
 }
 
-// leaveDoubtedHosts follows the leader's answer.
+// leaveDoubtedHosts follows the leader's answer. One that comes late shows that the leader itself has stalled, and the hosts are about to serve.
 func (g *Group[T]) leaveDoubtedHosts(now Time) {
 	for i := range g.route.peers {
-		if p := &g.route.peers[i]; p.doubted > max(g.progress, g.resumed) {
+		if p := &g.route.peers[i]; p.doubted > max(g.progress, g.resumed, now-g.tickEvery()) {
 			p.doubted, g.leftHosts = 0, now
 			g.fail(now, p.node)
 			g.reclaim(now, func(holder *peer) bool { return holder == p })

@@ -151,6 +151,14 @@ func TestAHomeIsNotDoubtedWhileAllItsGroupsWait(t *testing.T) {
 	s.expectOnly("n3", map[string]int{"GET a": 1})
 }
 
+func TestAHomeIsNotBlamedForALeaderThatHasStalled(t *testing.T) {
+	s := newHomeStory(t)
+	s.submit('a', read)
+	s.wait(electionTimeout * 3 / 4)
+	s.Leader(s.now, 1, 3, 1)
+	s.expect("n3 GET a")
+}
+
 // expectOnly checks that all since the last check has gone to node, and how often some commands have.
 func (s *story) expectOnly(node string, counts map[string]int) {
 	s.t.Helper()
