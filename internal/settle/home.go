@@ -126,9 +126,10 @@ func (r *route) hosts(p *peer) bool { return (p.place != 0 || p.near) && p.node 
 
 // doubtHosts is for a group that has stalled. A host that answers the client, and serves other groups far sooner, may have lost its
 // way to this group's leader. Or that leader is gone, and to move would only double the work. So the leader is asked first.
+// One of a crowd waits its turn for that, up to two timeouts: all the others would ask at once.
 func (g *Group[T]) doubtHosts(now Time) {
 	waited := now - max(g.waitsSince(now), g.resumed, g.leftHosts)
-	if waited < g.timeout()/2 || !g.route.led() {
+	if waited < max(g.timeout()/2, min(g.route.homes.Turn, 2*g.timeout())) || !g.route.led() {
 		return
 	}
 	for i := range g.route.peers {

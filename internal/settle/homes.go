@@ -53,6 +53,7 @@ type Layout struct {
 type Homes struct {
 	Order []cluster.NodeID // for all requests, the best first; empty if the client uses no homes
 	Near  []cluster.NodeID // for the reads that go to no home
+	Turn  time.Duration    // see [flow.Turn]
 }
 
 // A HomeChooser keeps a client's [Homes]. No outcome rests on them. It is not safe for concurrent use.
@@ -61,7 +62,7 @@ type HomeChooser struct {
 	rand    *rand.Rand
 	nodes   map[cluster.NodeID]*candidate
 	homes   Homes
-	caution float64 // the share of its clients that a node has won back before this one returns
+	caution float64 // the share of a node's clients that return to it before this one
 
 	unanswered       float64 // commands, on average
 	inUse            bool
@@ -71,8 +72,9 @@ type HomeChooser struct {
 
 // A candidate is what a HomeChooser knows of one node.
 type candidate struct {
-	lot  uint64 // the lowest comes first
-	left Time   // when the client last did so, unless that is longer ago than shunFor
+	lot      uint64 // the lowest comes first
+	left     Time   // when the client last did so, unless that is longer ago than shunFor
+	troubled Time   // since when it has been, or zero once the client has returned
 
 	replyTime time.Duration // the sum of those that polls have seen since the last review
 	replies   int
@@ -117,14 +119,15 @@ func (c *HomeChooser) Poll(now Time, layout Layout, links []Link, view View) (_ 
 	for i := range links {
 		node := links[i].Node
 		if c.inUse {
-			next.Order = append(next.Order, node)
+			next.Order, next.Turn = append(next.Order, node), max(next.Turn, links[i].Turn)
+			c.candidate(node).noteHealth(now, view[node], c.caution)
 		}
 		if view[node].good() && view[node].rested(now) && slices.Contains(layout.Near, node) {
 			next.Near = append(next.Near, node)
 		}
 	}
-	c.sort(now, next.Order, layout.Near, view)
-	changed = !slices.Equal(next.Order, c.homes.Order) || !slices.Equal(next.Near, c.homes.Near)
+	c.sort(now, next.Order, layout.Near)
+	changed = !slices.Equal(next.Order, c.homes.Order) || !slices.Equal(next.Near, c.homes.Near) || next.Turn != c.homes.Turn
 	c.homes = next
 	return next, changed
 }
@@ -185,10 +188,19 @@ func (c *HomeChooser) leaveSlowest(now Time, links []Link) {
 	}
 }
 
+// noteHealth ends a node's trouble some time after it has recovered, since it may still be catching up. Its clients come back one by one,
+// over as long as it was away, or readerRamp. After a mere stall they must not stay at the others, which stall too.
+func (n *candidate) noteHealth(now Time, h Health, caution float64) {
+	if !h.good() {
+		n.troubled = cmp.Or(n.troubled, h.Recovered, now)
+	} else if ramp := min(h.Recovered-n.troubled, readerRamp); float64(now-h.Recovered) >= caution*float64(ramp) {
+		n.troubled = 0
+	}
+}
+
 // sort orders the nodes by lot, the client's zone first. A node keeps its lot, so the clients of one that fails spread over all the
-// others, and the rest stay where they are. Those that have been left come later, and those in trouble last.
-// One that has recovered may still be catching up, so its clients come back one by one.
-func (c *HomeChooser) sort(now Time, order, near []cluster.NodeID, view View) {
+// others, and the rest stay where they are. Those that have been left come later, then those in trouble, and last those long in it.
+func (c *HomeChooser) sort(now Time, order, near []cluster.NodeID) {
 	place := func(node cluster.NodeID) uint64 {
 		if slices.Contains(near, node) {
 			return c.nodes[node].lot >> 1
@@ -196,20 +208,15 @@ func (c *HomeChooser) sort(now Time, order, near []cluster.NodeID, view View) {
 		return c.nodes[node].lot | 1<<63
 	}
 	trouble := func(node cluster.NodeID) int {
-		if view[node].wonBack(now, c.caution) {
+		switch since := c.nodes[node].troubled; {
+		case since == 0:
 			return 0
+		case now-since < homeReview:
+			return 1
 		}
-		return 1
-	}
-	for _, node := range order {
-		c.candidate(node)
+		return 2
 	}
 	slices.SortFunc(order, func(a, b cluster.NodeID) int {
 		return cmp.Or(trouble(a)-trouble(b), cmp.Compare(c.nodes[a].left, c.nodes[b].left), cmp.Compare(place(a), place(b)))
 	})
-}
-
-// wonBack reports whether a node that is well has regained such a share of its clients.
-func (h Health) wonBack(now Time, share float64) bool {
-	return h.good() && (h.rested(now) || h.readShare(now) > share)
 }

@@ -99,7 +99,9 @@ func TestHomesInTheZoneComeFirstAndOneThatHasRecoveredWinsItsClientsBackByDegree
 	halfway := 0
 	for seed := range uint64(clients) {
 		c := newChoice(ToHomes, 5, seed)
-		c.layout.Near, c.view = []cluster.NodeID{2, 4}, View{4: {Recovered: c.now}}
+		c.layout.Near, c.view = []cluster.NodeID{2, 4}, View{4: {Silent: true, Recovered: c.now}}
+		c.after(2*readerRamp, 40, 0)
+		c.view = View{4: {Recovered: c.now}}
 		if got := c.after(homeReview, 40, 0); got[0] != 2 || got[4] != 4 {
 			t.Fatalf("at first, the homes are %v", got)
 		}
@@ -112,6 +114,21 @@ func TestHomesInTheZoneComeFirstAndOneThatHasRecoveredWinsItsClientsBackByDegree
 	}
 	if halfway < clients/3 || halfway > 2*clients/3 {
 		t.Errorf("of %d clients, %d were back halfway", clients, halfway)
+	}
+}
+
+func TestAHomeThatHasOnlyStalledSoonHasAllItsClientsBack(t *testing.T) {
+	for seed := range uint64(50) {
+		c := newChoice(ToHomes, 5, seed)
+		home := c.after(time.Second, 40, 0)[0]
+		c.view = View{home: {Avoided: true, Recovered: c.now}}
+		if got := c.after(homeReview, 40, 0); got[4] != home {
+			t.Fatalf("n%d has stalled, and the homes are %v", home, got)
+		}
+		c.view = View{home: {Recovered: c.now}}
+		if got := c.after(2*homeReview, 40, 0); got[0] != home {
+			t.Fatalf("n%d has recovered, and the homes are %v", home, got)
+		}
 	}
 }
 

@@ -129,6 +129,23 @@ func TestWhoseWordMakesANodeAvoided(t *testing.T) {
 	}
 }
 
+func TestANodeStaysAvoidedWhileItsAccusersNameOnlyThemselves(t *testing.T) {
+	w := newWatch()
+	for _, c := range []struct {
+		second, third []cluster.NodeID
+		avoided       bool
+	}{
+		{[]cluster.NodeID{1}, []cluster.NodeID{1}, true},
+		{[]cluster.NodeID{2}, []cluster.NodeID{3}, true},
+		{nil, []cluster.NodeID{3}, false},
+	} {
+		w.links[1].Avoids, w.links[2].Avoids = c.second, c.third
+		if got := w.poll(PollInterval)[1].Avoided; got != c.avoided {
+			t.Errorf("the others name %v and %v, and avoided is %v", c.second, c.third, got)
+		}
+	}
+}
+
 func TestALargeTransferAddsLittleToTheSilenceThatIsAllowed(t *testing.T) {
 	const ms = time.Millisecond
 	for bulk, want := range map[int]time.Duration{44_000: 29 * ms, 500_000: 120 * ms, 64 << 20: electionTimeout} {

@@ -168,6 +168,18 @@ func TestClientsAreToldToAvoidASlowNodeByItselfAndByOthers(t *testing.T) {
 	}
 }
 
+func TestClientsAreNotToldToAvoidANodeThatIsOnlyOnProbation(t *testing.T) {
+	m := newMesh()
+	m.run(time.Second)
+	m.stalled = func(id cluster.NodeID) bool { return id == 1 }
+	m.run(100 * time.Millisecond)
+	m.stalled = func(cluster.NodeID) bool { return false }
+	m.run(500 * time.Millisecond)
+	if got := m.monitors[2].Avoided(nil); len(got) > 0 || !m.monitors[2].Avoids(1) {
+		t.Errorf("n2 tells its clients to avoid %v; n1 is on probation: %v", got, m.monitors[2].Avoids(1))
+	}
+}
+
 func TestASlowNodeStaysSuspected(t *testing.T) {
 	for fault, strike := range map[string]func(*mesh){
 		"80 ms late": func(m *mesh) { m.delayFrom(1, 80*ms, message.Control, message.Data) },
