@@ -9,7 +9,7 @@ import (
 // It holds for all neighbours, since load follows the leadership.
 //
 // A wrong suspicion of silence is a gap longer than the wait, so each one lengthens the wait by at least a
-// third, and a few take it to the election timeout. It shortens only with time. That bounds how often one can be wrong.
+// third, and a few take it to half an election timeout. It shortens only with time. See journal/516-how-long-to-wait-for-a-silent-leader.md.
 type jitter struct{ gap, at time.Duration }
 
 // value falls by half in jitterHalfLife if the gap is jitterStep. One that costs twice as much to wait out takes half as long.

@@ -12,7 +12,7 @@ const (
 	timerSlack        = time.Millisecond      // how late a timer may fire on a machine that is not stalled
 
 	// A neighbour is silent after its link's least round trip, one and a half times
-	// the jitter, and silenceMargin; but within the monitor's limits.
+	// the jitter, and silenceMargin; but at most half an election timeout after that trip, and within the monitor's limits.
 	silenceMargin = 8 * time.Millisecond
 	firstTrips    = 4 // until so many have been timed, it is silent after firstTimeout
 	firstTimeout  = time.Second

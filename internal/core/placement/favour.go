@@ -68,8 +68,24 @@ func (v View) weakest(nodes []cluster.NodeID) (weakest cluster.NodeID) {
 }
 
 func (g *GroupView) couldLead(v View, node cluster.NodeID) bool {
+	return g.isSound(v, node) && !v.Avoided(node)
+}
+
+// isSound reports whether nothing but a probation speaks against node as the leader.
+func (g *GroupView) isSound(v View, node cluster.NodeID) bool {
 	x, ok := g.Members.On(node)
-	return ok && !x.Learner && g.Healthy(node) && v.Fit(node) && !v.Avoided(node) && !v.catchingUp(node)
+	return ok && !x.Learner && g.Healthy(node) && v.Fit(node) && !v.Suspected(node) && !v.catchingUp(node)
+}
+
+// heirs returns the nodes that could follow g's leader. Probation keeps none out unless a majority is left:
+// where all hosts are noisy, the one node that has not lately stalled would inherit every group.
+func (c candidates) heirs(v View, g cluster.GroupID, leader cluster.NodeID) []cluster.NodeID {
+	seen := v.Group(g)
+	nodes := slices.DeleteFunc(slices.Clone(c.nodes), func(n cluster.NodeID) bool { return n == leader })
+	if len(nodes) >= seen.Members.Majority() {
+		return nodes
+	}
+	return slices.DeleteFunc(slices.Clone(c.m.Group(g).Intended), func(n cluster.NodeID) bool { return n == leader || !seen.isSound(v, n) })
 }
 
 func (c candidates) rank(node cluster.NodeID) (rank int) {

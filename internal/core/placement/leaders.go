@@ -123,7 +123,7 @@ func (b *Balancer) Successors(m *cluster.Map, v View) [][]cluster.NodeID {
 	successors := make([][]cluster.NodeID, len(m.Groups))
 	for _, g := range heaviestFirst(s.weights) {
 		l := s.groups[g]
-		nodes := slices.DeleteFunc(l.nodes, func(n cluster.NodeID) bool { return n == l.leader })
+		nodes := l.heirs(v, g, l.leader)
 		load := func(n cluster.NodeID) float64 { return s.load(n, inherited[inheritance{l.leader, n}]+s.weights[g]) }
 		slices.SortStableFunc(nodes, func(a, b cluster.NodeID) int {
 			return cmp.Or(cmp.Compare(l.rank(a), l.rank(b)), s.compareFit(a, b, int(g)), cmp.Compare(load(a), load(b)))
