@@ -37,10 +37,13 @@ const (
 
 	// At each review, a client leaves its slowest home with the chance of that node's lag to lagToLeave. The lag is how
 	// much longer its replies take than the quickest node's, whether they wait for the window, a link or a processor. A node that has been left
-	// comes last in the order for shunFor, in whichever zone it is. So the homes of a group end up about equally quick.
-	// See journal/357-homes-for-hot-groups-and-weak-hosts.md.
-	lagToLeave = 500 * time.Millisecond
-	shunFor    = 20 * time.Second
+	// comes last in the order for up to shunFor, in whichever zone it is. So the homes of a group end up about equally quick.
+	//
+	// All clients see the same lag, and see it late. So few may leave at once, none while it shrinks, and each comes back at a time of its own.
+	// Otherwise they would empty one node after another. See journal/517-clients-that-move-as-a-herd.md.
+	lagToLeave  = 500 * time.Millisecond
+	mostLeaving = 1.0 / 6
+	shunFor     = 20 * time.Second
 )
 
 // A Layout is what a HomeChooser knows of the cluster.
@@ -73,12 +76,16 @@ type HomeChooser struct {
 // A candidate is what a HomeChooser knows of one node.
 type candidate struct {
 	lot      uint64 // the lowest comes first
-	left     Time   // when the client last did so, unless that is longer ago than shunFor
+	left     Time   // when the client last did so, or zero once it may return
+	returns  Time   // when that is
 	troubled Time   // since when it has been, or zero once the client has returned
 
 	replyTime time.Duration // the sum of those that polls have seen since the last review
 	replies   int
 	heard     Time
+
+	took     time.Duration // their average, at the last review
+	improves bool          // that is less than at the one before
 }
 
 func (c *HomeChooser) candidate(node cluster.NodeID) *candidate {
@@ -169,11 +176,12 @@ func (c *HomeChooser) leaveSlowest(now Time, links []Link) {
 		if n == nil {
 			continue
 		}
-		if now-n.left >= shunFor {
+		if now >= n.returns {
 			n.left = 0
 		}
 		if n.replies >= fewestReplies {
 			took := n.replyTime / time.Duration(n.replies)
+			n.took, n.improves = took, took < n.took
 			if slowest == nil || took < quickest {
 				quickest = took
 			}
@@ -183,8 +191,10 @@ func (c *HomeChooser) leaveSlowest(now Time, links []Link) {
 		}
 		n.replyTime, n.replies = 0, 0
 	}
-	if lag := longest - quickest*3/2; c.inUse && time.Duration(c.rand.Int64N(int64(lagToLeave))) < lag {
-		slowest.left = now
+	chance := min(float64(longest-quickest*3/2)/float64(lagToLeave), mostLeaving)
+	if c.inUse && c.rand.Float64() < chance && !slowest.improves {
+		slowest.left, slowest.took = now, 0
+		slowest.returns = now + shunFor - time.Duration(c.rand.Int64N(int64(shunFor*3/4)))
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/core/health"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
@@ -171,6 +172,28 @@ func TestAHealedNodeHasItsShareBackAtTheSecondLook(t *testing.T) {
 	b.down[2] = false
 	if b.run(2, idle); b.spread(ledBy) > 1 {
 		t.Errorf("nodes differ by %d leaders", b.spread(ledBy))
+	}
+}
+
+func TestProbationKeepsANodeFromSucceedingOnlyIfAMajorityIsLeft(t *testing.T) {
+	for onProbation, want := range map[cluster.NodeID]int{1: 3, 3: 4} {
+		b := &balancing{model: newModel(t, unzoned(5), 64, 5)}
+		b.elect()
+		b.run(3, idle)
+		successors := b.Successors(b.m, b.viewWith(func(r *Report) {
+			for n := range onProbation {
+				r.Neighbours = append(r.Neighbours, health.Report{Node: 2 + n, Avoided: true})
+			}
+		}))
+		heirs := map[cluster.NodeID]bool{}
+		for g, group := range b.m.Groups {
+			if group.Leader == 1 {
+				heirs[successors[g][0]] = true
+			}
+		}
+		if len(heirs) != want {
+			t.Errorf("with %d on probation, n1's groups go to %v", onProbation, heirs)
+		}
 	}
 }
 
