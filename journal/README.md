@@ -355,6 +355,8 @@ Models wrote and checked all of it. An entry describes the code of its time, and
 - [505. The smallest repair of the windows](505-the-smallest-repair.md)
 - [501. A crowd waits its turn](501-a-crowd-waits-its-turn.md)
 - [515. One home, whatever happens](515-one-home-whatever-happens.md)
+- [516. How long to wait for a silent leader](516-how-long-to-wait-for-a-silent-leader.md)
+- [517. Clients that move as a herd](517-clients-that-move-as-a-herd.md)
 - [535. An archive without its last files](535-an-archive-without-its-last-files.md)
 - [536. A guess is withheld](536-a-guess-is-withheld.md)
 - [537. A check of the untimed tests](537-a-check-of-the-untimed-tests.md)

@@ -55,18 +55,28 @@ func (gw *gateway) chooseHomes(links []settle.Link, view settle.View) {
 }
 
 // markHosted counts the requests that go to a follower, and those that have to leave it.
-func (l *library) markHosted(r *settle.Request[*clientCall]) {
+func (l *library) markHosted(node cluster.NodeID, r *settle.Request[*clientCall]) {
+	left := r.Data.hostedAt != 0 && r.Data.hostedAt != node
 	switch {
-	case r.Data.hosted && r.Kind == settle.Write:
+	case left && r.Hosted():
+		l.s.mark("client.sent-to-next-home")
+	case r.Data.hostedAt == node && r.Kind == settle.Write:
+		l.s.mark("client.resent-at-home")
+	}
+	switch {
+	case left && r.Kind == settle.Write:
 		l.s.mark("client.write-left-home")
-	case r.Data.hosted:
+	case left:
 		l.s.mark("client.read-left-home")
 	case r.Hosted() && r.Kind == settle.Write:
 		l.s.mark("client.write-at-home")
 	case r.Hosted():
 		l.s.mark("client.read-at-home")
 	}
-	r.Data.hosted = r.Hosted()
+	r.Data.hostedAt = 0
+	if r.Hosted() {
+		r.Data.hostedAt = node
+	}
 }
 
 // bundledWith returns how many further reads the Go client's next one stands for. To package settle, that is all that a bundle is.

@@ -83,7 +83,7 @@ var AllSettings = []Setting{{
 	field: func(s *Settings) *time.Duration { return &s.ReplaceAfter },
 	most:  8760 * time.Hour, rule: "at most 8760h, or 0 for never",
 }, {
-	Name: "suspect-after", Help: "the shortest silence for which a leader is replaced; a link's jitter lengthens it, up to the election timeout",
+	Name: "suspect-after", Help: "the shortest silence for which a leader is replaced; a link's jitter lengthens it, up to half the election timeout",
 	field: func(s *Settings) *time.Duration { return &s.SuspectAfter },
 	least: 10 * time.Millisecond, most: time.Minute, rule: "between 10ms and 1m",
 }, {
