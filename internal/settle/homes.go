@@ -37,10 +37,13 @@ const (
 
 	// At each review, a client leaves its slowest home with the chance of that node's lag to lagToLeave. The lag is how
 	// much longer its replies take than the quickest node's, whether they wait for the window, a link or a processor. A node that has been left
-	// comes last in the order for shunFor, in whichever zone it is. So the homes of a group end up about equally quick.
-	// See journal/357-homes-for-hot-groups-and-weak-hosts.md.
-	lagToLeave = 500 * time.Millisecond
-	shunFor    = 20 * time.Second
+	// comes last in the order for up to shunFor, in whichever zone it is. So the homes of a group end up about equally quick.
+	//
+	// All clients see the same lag, and see it late. So few may leave at once, none while it shrinks, and each comes back at a time of its own.
+	// Otherwise they would empty one node after another. See journal/517-clients-that-move-as-a-herd.md.
+	lagToLeave  = 500 * time.Millisecond
+	mostLeaving = 1.0 / 6
+	shunFor     = 20 * time.Second
 )
 
 // A Layout is what a HomeChooser knows of the cluster.
@@ -53,6 +56,7 @@ type Layout struct {
 type Homes struct {
 	Order []cluster.NodeID // for all requests, the best first; empty if the client uses no homes
 	Near  []cluster.NodeID // for the reads that go to no home
+	Turn  time.Duration    // see [flow.Turn]
 }
 
 // A HomeChooser keeps a client's [Homes]. No outcome rests on them. It is not safe for concurrent use.
@@ -61,7 +65,7 @@ type HomeChooser struct {
 	rand    *rand.Rand
 	nodes   map[cluster.NodeID]*candidate
 	homes   Homes
-	caution float64 // the share of its clients that a node has won back before this one returns
+	caution float64 // the share of a node's clients that return to it before this one
 
 	unanswered       float64 // commands, on average
 	inUse            bool
@@ -71,12 +75,17 @@ type HomeChooser struct {
 
 // A candidate is what a HomeChooser knows of one node.
 type candidate struct {
-	lot  uint64 // the lowest comes first
-	left Time   // when the client last did so, unless that is longer ago than shunFor
+	lot      uint64 // the lowest comes first
+	left     Time   // when the client last did so, or zero once it may return
+	returns  Time   // when that is
+	troubled Time   // since when it has been, or zero once the client has returned
 
 	replyTime time.Duration // the sum of those that polls have seen since the last review
 	replies   int
 	heard     Time
+
+	took     time.Duration // their average, at the last review
+	improves bool          // that is less than at the one before
 }
 
 func (c *HomeChooser) candidate(node cluster.NodeID) *candidate {
@@ -117,14 +126,15 @@ func (c *HomeChooser) Poll(now Time, layout Layout, links []Link, view View) (_ 
 	for i := range links {
 		node := links[i].Node
 		if c.inUse {
-			next.Order = append(next.Order, node)
+			next.Order, next.Turn = append(next.Order, node), max(next.Turn, links[i].Turn)
+			c.candidate(node).noteHealth(now, view[node], c.caution)
 		}
 		if view[node].good() && view[node].rested(now) && slices.Contains(layout.Near, node) {
 			next.Near = append(next.Near, node)
 		}
 	}
-	c.sort(now, next.Order, layout.Near, view)
-	changed = !slices.Equal(next.Order, c.homes.Order) || !slices.Equal(next.Near, c.homes.Near)
+	c.sort(now, next.Order, layout.Near)
+	changed = !slices.Equal(next.Order, c.homes.Order) || !slices.Equal(next.Near, c.homes.Near) || next.Turn != c.homes.Turn
 	c.homes = next
 	return next, changed
 }
@@ -166,11 +176,12 @@ func (c *HomeChooser) leaveSlowest(now Time, links []Link) {
 		if n == nil {
 			continue
 		}
-		if now-n.left >= shunFor {
+		if now >= n.returns {
 			n.left = 0
 		}
 		if n.replies >= fewestReplies {
 			took := n.replyTime / time.Duration(n.replies)
+			n.took, n.improves = took, took < n.took
 			if slowest == nil || took < quickest {
 				quickest = took
 			}
@@ -180,15 +191,26 @@ func (c *HomeChooser) leaveSlowest(now Time, links []Link) {
 		}
 		n.replyTime, n.replies = 0, 0
 	}
-	if lag := longest - quickest*3/2; c.inUse && time.Duration(c.rand.Int64N(int64(lagToLeave))) < lag {
-		slowest.left = now
+	chance := min(float64(longest-quickest*3/2)/float64(lagToLeave), mostLeaving)
+	if c.inUse && c.rand.Float64() < chance && !slowest.improves {
+		slowest.left, slowest.took = now, 0
+		slowest.returns = now + shunFor - time.Duration(c.rand.Int64N(int64(shunFor*3/4)))
+	}
+}
+
+// noteHealth ends a node's trouble some time after it has recovered, since it may still be catching up. Its clients come back one by one,
+// over as long as it was away, or readerRamp. After a mere stall they must not stay at the others, which stall too.
+func (n *candidate) noteHealth(now Time, h Health, caution float64) {
+	if !h.good() {
+		n.troubled = cmp.Or(n.troubled, h.Recovered, now)
+	} else if ramp := min(h.Recovered-n.troubled, readerRamp); float64(now-h.Recovered) >= caution*float64(ramp) {
+		n.troubled = 0
 	}
 }
 
 // sort orders the nodes by lot, the client's zone first. A node keeps its lot, so the clients of one that fails spread over all the
-// others, and the rest stay where they are. Those that have been left come later, and those in trouble last.
-// One that has recovered may still be catching up, so its clients come back one by one.
-func (c *HomeChooser) sort(now Time, order, near []cluster.NodeID, view View) {
+// others, and the rest stay where they are. Those that have been left come later, then those in trouble, and last those long in it.
+func (c *HomeChooser) sort(now Time, order, near []cluster.NodeID) {
 	place := func(node cluster.NodeID) uint64 {
 		if slices.Contains(near, node) {
 			return c.nodes[node].lot >> 1
@@ -196,20 +218,15 @@ func (c *HomeChooser) sort(now Time, order, near []cluster.NodeID, view View) {
 		return c.nodes[node].lot | 1<<63
 	}
 	trouble := func(node cluster.NodeID) int {
-		if view[node].wonBack(now, c.caution) {
+		switch since := c.nodes[node].troubled; {
+		case since == 0:
 			return 0
+		case now-since < homeReview:
+			return 1
 		}
-		return 1
-	}
-	for _, node := range order {
-		c.candidate(node)
+		return 2
 	}
 	slices.SortFunc(order, func(a, b cluster.NodeID) int {
 		return cmp.Or(trouble(a)-trouble(b), cmp.Compare(c.nodes[a].left, c.nodes[b].left), cmp.Compare(place(a), place(b)))
 	})
-}
-
-// wonBack reports whether a node that is well has regained such a share of its clients.
-func (h Health) wonBack(now Time, share float64) bool {
-	return h.good() && (h.rested(now) || h.readShare(now) > share)
 }
