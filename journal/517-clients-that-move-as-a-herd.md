@@ -39,6 +39,16 @@ A first try named a node on probation only if it was the only one. It was named 
 
 Leaders herded in the same way, since no node on probation could be a successor. That now holds only if a majority is left. The busiest node led 9.7 of 22 groups on average, against 9.4 to 11.2, so **this gain is not shown.**
 
-## What is left
+## A zone's only node took a share of another zone's clients
 
-A zone's only node in a cell starts with a third of the clients, and has 44% once another zone is silent. Only the lag then moves them, over 2 to 3 s.
+Five replicas lie in three zones as two, two and one, and clients prefer their own zone. So the lone node has a third of them. When a pair was silent it got a third of those too, and had 44%.
+It now comes last among the other zones' nodes, unless the client has left a slow one. Each survivor then has a third. In the model, for two seeds:
+
+| The longest backlog in the first 3 s; afterwards, ms | Before | Now |
+|---|---|---|
+| Nodes alike | 515; 52 and 516; 50 | 398; 0 and 397; 0 |
+| The lone one is weak | 604; 89 and 637; 69 | 398; 77 and 411; 123 |
+| 10% of room | 717; 262 and 720; 290 | 415; 236 and 426; 278 |
+| The surviving pair is weak | 515; 233 and 484; 319 | **700; 378 and 641; 507** |
+
+The last row is the price. The model begins with 400 ms. None of this entry's rules for leaving a home had run on separate machines when it was written.

@@ -29,6 +29,7 @@ func newHerd(seed uint64, capacity [5]float64) *herd {
 	for i := range uint64(470) {
 		c := newChoice(ToHomes, 6, seed<<16+i)
 		c.layout.Near = [][]cluster.NodeID{{2, 5}, {3}, {1, 4}}[i%3]
+		c.layout.Alone = []cluster.NodeID{3}
 		c.reviewed = c.now - time.Duration(h.dice.Int64N(int64(homeReview)))
 		h.clients = append(h.clients, c)
 	}
@@ -79,6 +80,7 @@ func TestTheSurvivorsOfAZoneShareItsClientsWithoutSwinging(t *testing.T) {
 	for name, capacity := range map[string][5]float64{
 		"alike":                      {0.4, 0.4, 0.4, 0.4, 0.4},
 		"a weak one alone in a zone": {0.45, 0.5, 0.3, 0.45, 0.4},
+		"the pair is weak":           {0.4, 0.3, 0.55, 0.4, 0.3},
 		"little room":                {0.4, 0.4, 0.34, 0.4, 0.36},
 	} {
 		for seed := range uint64(2) {
@@ -90,10 +92,21 @@ func TestTheSurvivorsOfAZoneShareItsClientsWithoutSwinging(t *testing.T) {
 			}
 			first, _ := h.run(3 * time.Second)
 			later, least := h.run(25 * time.Second)
-			t.Log(name, first, later, least)
-			if later > 2*electionTimeout || least < 0.15 {
+			limit := 2 * electionTimeout
+			if capacity[1]+capacity[4] < 2.0/3 { // the pair gets all displaced clients, and must pass some on
+				limit += electionTimeout
+			}
+			if later > limit || least < 0.15 {
 				t.Errorf("%s: backlogs of %v at first, and %v later; a node had only %.2f of the clients", name, first, later, least)
 			}
 		}
+	}
+}
+
+func TestTheOnlyNodeOfAZoneTakesNoClientsFromASilentOne(t *testing.T) {
+	h := newHerd(1, [5]float64{1, 1, 1, 1, 1})
+	h.view = View{1: {Silent: true}, 4: {Silent: true}}
+	if h.run(time.Second); slices.Max(h.share[:]) > 0.37 {
+		t.Errorf("the nodes' shares of the clients are %.2f", h.share)
 	}
 }

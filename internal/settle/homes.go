@@ -50,6 +50,9 @@ const (
 type Layout struct {
 	Groups, Replicas int              // and how many a group has
 	Near             []cluster.NodeID // the nodes in the client's zone, if it has one
+
+	// Alone is the nodes that, in most of their groups, are their zone's only voter. Each is the home of all that zone's clients.
+	Alone []cluster.NodeID
 }
 
 // Homes is where a client sends new requests in place of the leaders. It is immutable, so groups can share it.
@@ -133,7 +136,7 @@ func (c *HomeChooser) Poll(now Time, layout Layout, links []Link, view View) (_ 
 			next.Near = append(next.Near, node)
 		}
 	}
-	c.sort(now, next.Order, layout.Near)
+	c.sort(now, next.Order, layout)
 	changed = !slices.Equal(next.Order, c.homes.Order) || !slices.Equal(next.Near, c.homes.Near) || next.Turn != c.homes.Turn
 	c.homes = next
 	return next, changed
@@ -210,12 +213,17 @@ func (n *candidate) noteHealth(now Time, h Health, caution float64) {
 
 // sort orders the nodes by lot, the client's zone first. A node keeps its lot, so the clients of one that fails spread over all the
 // others, and the rest stay where they are. Those that have been left come later, then those in trouble, and last those long in it.
-func (c *HomeChooser) sort(now Time, order, near []cluster.NodeID) {
+func (c *HomeChooser) sort(now Time, order []cluster.NodeID, layout Layout) {
+	leftAny := slices.ContainsFunc(order, func(node cluster.NodeID) bool { return c.nodes[node].left != 0 })
 	place := func(node cluster.NodeID) uint64 {
-		if slices.Contains(near, node) {
-			return c.nodes[node].lot >> 1
+		switch lot := c.nodes[node].lot >> 2; {
+		case slices.Contains(layout.Near, node):
+			return lot
+		case slices.Contains(layout.Alone, node) && !leftAny: // it has twice the others' clients, but may be the one with room
+			return lot | 2<<62
+		default:
+			return lot | 1<<62
 		}
-		return c.nodes[node].lot | 1<<63
 	}
 	trouble := func(node cluster.NodeID) int {
 		switch since := c.nodes[node].troubled; {
