@@ -26,3 +26,5 @@ Among 470 clients a verdict is late because a round is long ([311](311-verdicts-
 | A freeze | 231; 0; 8 | 0; 0; 9 | 163; 149; 133 | 120; 110; 119 |
 
 It serves a fifth less in a freeze, and still has late verdicts, so it was not kept. The same freeze had far more late verdicts in the sitting above, on another host and a build that was twenty minutes newer. We did not find out why.
+
+**Since then,** [505](505-the-smallest-repair.md) spares the confirms that are within their clients' credit.

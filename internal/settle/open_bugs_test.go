@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/lab/mark"
+	"github.com/tallyhoe/verdict/internal/model/flow"
 )
 
 // Nothing fails. The guarantees allow a burst about 500 ms.
@@ -22,5 +23,30 @@ func TestWritesAreServedOrRefusedInTimeAsASurgeBegins(t *testing.T) {
 	}
 	if got, _ := f.offer(10*rate, 2*time.Second); got.slowestWrite > 3*electionTimeout {
 		open.Errorf("the slowest write took %v", got.slowestWrite)
+	}
+}
+
+// A client on a full link gets a few answers at once, and then none while TCP repairs a loss. Its usual rate passes over those gaps.
+func TestAMildOverloadIsProvedThoughAnswersComeInSpells(t *testing.T) {
+	open := mark.OpenBug(t, "surge-3", "nothing is refused")
+	const served, offered, spell = 24, 32, 500 * ms
+	o := NewOutbox(unshared{})
+	o.Hear(flow.Report{Allowance: 1, Queue: 100 * ms})
+	var node flow.Judge
+	now := time.Hour
+	for range 20 {
+		now += spell
+		o.judge.offered, o.waiting = o.judge.offered+offered, o.waiting+offered-served
+		for range served {
+			o.post(now, posting{served: 1, took: 120 * ms, timeout: electionTimeout, impatient: true})
+		}
+		if d, ok := o.Demand(); ok {
+			for range flow.Tellers {
+				node.Hear(now, electionTimeout, d)
+			}
+		}
+	}
+	if node.Until == 0 && !o.overloaded(now) {
+		open.Errorf("nothing is refused, though the backlog has grown for 10 s, to %v", spell*time.Duration(o.waiting)/served)
 	}
 }

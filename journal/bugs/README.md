@@ -730,3 +730,4 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [surge-4. `SlowestAttempt` timed attempts that were never sent](surge-4-unsent-attempts-were-timed.md)
 - [tail-1. An archive without its last files restored with 0](tail-1-an-archive-without-its-last-files.md) **limit**
 - [surge-1. Confirms waited out their timeout, and writes ended as `Unknown` with no cut](surge-1-confirms-waited-out-their-timeout.md)
+- [surge-3. On a full link to the clients, writes ended as `Unknown`, and a backlog still grows](surge-3-a-full-link-to-the-clients.md) **open**
