@@ -78,8 +78,8 @@ func (t *Tracker) Confirm(c readindex.Confirmation) {
 	}
 }
 
-// maxAnswerable is more reads than a replica answers in one stride.
-const maxAnswerable = 256
+// maxAnswerable is about as many reads as a replica answers in one stride.
+const maxAnswerable = 64
 
 // Answerable appends to dst the first direct reads, as far as a replica that has applied so much may answer them.
 func (t *Tracker) Answerable(dst []*request.Request, applied uint64) []*request.Request {
