@@ -18,18 +18,23 @@ type destination struct {
 // key is quicker to look up than d, which has padding.
 func (d destination) key() uint64 { return uint64(d.node)<<8 | uint64(d.lane) }
 
-func (d destination) isControl() bool { return d.lane == message.Control }
-
 // frames holds the messages that a shard has sent in one turn, encoded.
 type frames struct {
 	filled []*frame
 	open   map[uint64]*frame // by destination.key
 	spare  []*frame
+	urgent bool // one is for a control lane, and is no heartbeat
 }
 
 type frame struct {
 	destination
 	message.Encoder
+}
+
+// add appends m, and keeps nothing of it.
+func (fs *frames) add(dest destination, m *message.Message) {
+	fs.to(dest).Add(m)
+	fs.urgent = fs.urgent || dest.lane == message.Control && !m.Heartbeat()
 }
 
 // to returns the frame for the next message to dest.
@@ -73,6 +78,6 @@ func (fs *frames) reset(keep int) {
 			fs.spare = append(fs.spare, f)
 		}
 	}
-	fs.filled = emptied(fs.filled)
+	fs.filled, fs.urgent = emptied(fs.filled), false
 	clear(fs.open)
 }

@@ -2,6 +2,7 @@ package node
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"github.com/tallyhoe/verdict/internal/core/message"
 	"github.com/tallyhoe/verdict/internal/core/world"
@@ -16,7 +17,8 @@ const maxDestinations = 4096
 
 // An outbox joins the shards' messages for each peer and lane. Those of one shard leave in their order.
 type outbox struct {
-	peers *transport.Transport
+	peers  *transport.Transport
+	urgent atomic.Bool // urgent frames have been posted since the last flush
 
 	mu    sync.Mutex
 	lanes map[destination]*outLane
@@ -39,6 +41,9 @@ type outLane struct {
 func (o *outbox) post(fs *frames, keep int) {
 	for _, f := range fs.filled {
 		o.add(f.destination, f.Frame())
+	}
+	if fs.urgent {
+		o.urgent.Store(true)
 	}
 	fs.reset(keep)
 }
@@ -93,6 +98,7 @@ func (o *outbox) waiting() []destination {
 
 // flush sends all that has gathered, the control lanes first.
 func (o *outbox) flush() {
+	o.urgent.Store(false)
 	o.mu.Lock()
 	o.flushing, o.used = o.used, emptied(o.flushing)
 	for _, lane := range o.flushing {

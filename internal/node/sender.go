@@ -2,7 +2,6 @@ package node
 
 import (
 	"cmp"
-	"slices"
 	"sync"
 	"time"
 
@@ -65,11 +64,11 @@ func (s *sender) run() {
 }
 
 // awaitsTurns reports whether to send nothing yet, because shards that are in a turn will add to the frames.
-// Only a busy node waits, and not with a message for a control lane.
+// Only a busy node waits, and not with a message for a control lane, unless that is a heartbeat. See journal 527.
 func (s *sender) awaitsTurns(now time.Duration) bool {
 	n := s.node
 	s.waitingSince = cmp.Or(s.waitingSince, now)
-	waits := n.pacer.busy() && n.turning.Load() > 0 && now-s.waitingSince < turnsWait && !slices.ContainsFunc(n.outbox.waiting(), destination.isControl)
+	waits := n.pacer.busy() && n.turning.Load() > 0 && now-s.waitingSince < turnsWait && !n.outbox.urgent.Load()
 	if !waits {
 		s.waitingSince = 0
 	}

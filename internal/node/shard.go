@@ -105,7 +105,7 @@ func newShard(n *Node, index int, settings world.Settings, groups []cluster.Grou
 
 // Transmit implements [host.Outside].
 func (s *shard) Transmit(to cluster.NodeID, m message.Message) {
-	s.frames.to(destination{to, s.node.sharedLanes.lane(to, &m)}).Add(&m)
+	s.frames.add(destination{to, s.node.sharedLanes.lane(to, &m)}, &m)
 }
 
 // Changed implements [host.Outside].

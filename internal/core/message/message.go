@@ -211,6 +211,12 @@ func (m *Message) Lane() Lane {
 	return table[m.Body.kind()].lane
 }
 
+// Heartbeat reports whether m is a leader's heartbeat, or the reply to one.
+func (m *Message) Heartbeat() bool {
+	r, ok := m.Body.(*Raft)
+	return ok && (r.Msg.GetType() == raftpb.MsgHeartbeat || r.Msg.GetType() == raftpb.MsgHeartbeatResp)
+}
+
 // Routine reports whether m is one that load sends in every round, and that the next of its kind makes needless.
 func (m *Message) Routine() bool {
 	switch body := m.Body.(type) {
