@@ -364,3 +364,7 @@ Models wrote and checked all of it. An entry describes the code of its time, and
 - [520. A read takes one round trip](520-a-read-takes-one-round-trip.md)
 - [530. Calls that skip their group](530-calls-that-skip-their-group.md)
 - [531. What is left of a call](531-what-is-left-of-a-call.md)
+- [524. The stall of a quarter of a second](524-the-stall.md)
+- [525. What a forwarded write costs](525-what-a-forwarded-write-costs.md)
+- [526. What did not pay in the write path](526-what-did-not-pay-in-the-write-path.md)
+- [527. Heartbeats wait for the round](527-heartbeats-wait-for-the-round.md)

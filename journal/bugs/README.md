@@ -731,3 +731,4 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [tail-1. An archive without its last files restored with 0](tail-1-an-archive-without-its-last-files.md) **limit**
 - [surge-1. Confirms waited out their timeout, and writes ended as `Unknown` with no cut](surge-1-confirms-waited-out-their-timeout.md)
 - [surge-3. On a full link to the clients, writes ended as `Unknown`, and a backlog still grows](surge-3-a-full-link-to-the-clients.md) **open**
+- [stall-1. Copies to huge pages stopped a busy process](stall-1-copies-to-huge-pages-stopped-the-process.md)
