@@ -10,7 +10,7 @@ We had suspected snapshots, growing tables and the collector. Apart from the cau
 ## First cause: copying the heap to huge pages
 
 [Entry 128](128-huge-pages-and-many-connections.md) has a busy process collapse 64 ranges of its heap in a row, and says "we did not time the wait". The machine's host takes back free memory, and needs 5 to 12 ms to back a huge page again.
-The kernel copies into such a page while the range is unmapped. So a pass took up to 824 ms, and each spell of slow answers lay within a pass: the generator's or a node's.
+The kernel copies into such a page while the range is unmapped. So a pass took up to 824 ms, and each of the four long spells of slow answers lay within one of the generator's. The nodes' took up to 381 ms.
 
 That begins two seconds into a load, and again whenever the heap grows, as in a surge or after a failover. The runs of 5 s in `results` lay wholly within it.
 
@@ -24,8 +24,10 @@ Dropping huge pages would have cost the 5 to 15% of entries 127 and 128.
 
 | 2 million a second on 5 million keys, one run each | Tenths of a second with a write over 70 ms, in the first 10 s | The slowest write; read there, ms | Read p99 of the run, ms |
 |---|--:|--:|--:|
-| Before | 48 | 528; 603 | 202 |
+| Before | 51 | 528; 603 | 202 |
 | After | 2 | 134; 145 | 39 |
+
+The host withheld 57 core-seconds in the first run, and 17 in the second.
 
 ## A smaller one: the arena's new pages
 

@@ -34,7 +34,7 @@ Microseconds for an operation in a closed loop, from one profile each. The first
 | Proposing | 1.1 | 0.7 | |
 | Taking peers' frames, and their messages | 2.6 | 1.6 | |
 | The rest of the shards' turns, mostly reads | 4.4 | 3.3 | |
-| Sending, the log, loops and the collector | 3.8 | 2.6 | |
+| Sending, the log, loops and the collector | 3.8 | 2.7 | |
 | **All** | **18.7** | **14.1** | 5.2 at the peak |
 
 No function has over 4%. Every group makes one entry in a period now, so only fewer logs would save more of the rounds.
