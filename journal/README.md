@@ -352,8 +352,9 @@ Models wrote and checked all of it. An entry describes the code of its time, and
 - [495. What a package learns from its proxy](495-what-a-package-learns-from-its-proxy.md)
 - [496. Late writes that remain](496-late-writes-that-remain.md)
 - [497. What the fixes cost, and what their testers found](497-what-the-fixes-cost-and-what-their-testers-found.md)
-- [505. The smallest repair of the windows](505-the-smallest-repair.md)
+- [500. A round has a bound](500-a-round-has-a-bound.md)
 - [501. A crowd waits its turn](501-a-crowd-waits-its-turn.md)
+- [505. The smallest repair of the windows](505-the-smallest-repair.md)
 - [515. One home, whatever happens](515-one-home-whatever-happens.md)
 - [516. How long to wait for a silent leader](516-how-long-to-wait-for-a-silent-leader.md)
 - [517. Clients that move as a herd](517-clients-that-move-as-a-herd.md)

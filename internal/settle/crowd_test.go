@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/flow"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
@@ -242,6 +243,20 @@ func TestACrowdIsServedInASurgeAndIsWellAfterIt(t *testing.T) {
 				t.Errorf("%d%% of the capacity was served, beside %d other commands a second; afterwards: %+v", percent, extra, after)
 			}
 		})
+	}
+}
+
+func TestACrowdThatHasNotConnectedIsServedInASurge(t *testing.T) {
+	long(t)
+	open := mark.OpenBug(t, "surge-6", "of the capacity was served")
+	c := newCrowd(2000, 1, flow.Turn(2000))
+	for _, m := range c.members {
+		for i := 1; i < len(m.sockets); i++ {
+			m.sockets[i].dialled = false
+		}
+	}
+	if percent, _, _ := c.surge(); percent < 80 {
+		open.Errorf("%d%% of the capacity was served", percent)
 	}
 }
 

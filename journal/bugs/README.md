@@ -728,6 +728,8 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [door11-5. `ONCE id{tag}` got a plain `ERR`, though its write had committed](door11-5-once-refused-a-tagged-id-plainly.md)
 - [nohup-1. A test inherited an ignored hang-up](nohup-1-a-test-inherited-an-ignored-hang-up.md)
 - [surge-4. `SlowestAttempt` timed attempts that were never sent](surge-4-unsent-attempts-were-timed.md)
+- [surge-5. With 2,000 Go clients, a cluster did not recover from a surge](surge-5-a-surge-became-a-collapse.md)
+- [surge-6. Thousands of clients that have not connected dial as a surge begins](surge-6-a-cold-crowd-dials-in-a-surge.md) **open**
 - [tail-1. An archive without its last files restored with 0](tail-1-an-archive-without-its-last-files.md) **limit**
 - [surge-1. Confirms waited out their timeout, and writes ended as `Unknown` with no cut](surge-1-confirms-waited-out-their-timeout.md)
 - [surge-3. On a full link to the clients, writes ended as `Unknown`, and a backlog still grows](surge-3-a-full-link-to-the-clients.md) **open**

@@ -6,7 +6,7 @@
 
     verdict bench faults surge=8s --capacity 4000 --clients 200 --client-link 20 --keys 4000 --node-cores 1
 
-**Mended: `Unknown`.** Clients closed connections that TCP was still repairing, and now keep them. They also refuse sooner, and stop sending earlier before a deadline ([505](../505-the-smallest-repair.md)).
+**Mended: `Unknown`.** Clients closed connections that TCP was still repairing, and now keep them ([501](../501-a-crowd-waits-its-turn.md); TestASilentConnectionThatTCPAcknowledgesIsKeptLonger). They also refuse sooner, and stop sending earlier before a deadline ([505](../505-the-smallest-repair.md)).
 That command had 675 `Unknown`, and then none in four runs. The finder's script had none in three.
 
 **Open: an overload of about a quarter is not proved.** In that script, calls wait 4 s by the end of a surge of 14 s, a few dozen reads time out, and latency is usual only 3 to 5 s after it.
