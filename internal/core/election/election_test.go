@@ -97,3 +97,34 @@ func TestRestartedVotersAskForNewsOnlyOnceTheyHearEachOther(t *testing.T) {
 		t.Error("it does not run after the canvass")
 	}
 }
+
+func TestACandidateKeepsItsBallotWhileAVoterThatItNeedsHasStalled(t *testing.T) {
+	const timeout = 200 * time.Millisecond
+	for name, c := range map[string]struct {
+		stall time.Duration // of replica 3
+		term  uint64        // in which it is heard afterwards
+		runs  time.Duration // again
+	}{
+		"the votes have split":      {0, 5, timeout / 2},
+		"the request was lost":      {0, 4, timeout / 2},
+		"it stalls, and then votes": {timeout * 4 / 5, 5, timeout},
+		"it stalls for longer":      {2 * timeout, 5, 2*timeout + timeout/5},
+	} {
+		w := &world.World{Settings: world.Settings{ElectionTimeout: timeout}}
+		members, e := cluster.Founders([]cluster.NodeID{1, 2, 3, 4, 5}), Open(w, 0, 0, 0)
+		self := &message.Standing{From: 1, Term: 5, Preference: 1}
+		e.Hear(3, &message.Standing{From: 3, Term: 4})
+		e.Voted()
+		for due := false; !due && w.Now.Running < time.Minute; {
+			w.Now.Running += w.Tick()
+			e.Hear(2, &message.Standing{From: 2, Term: 5})
+			if w.Now.Running >= c.stall {
+				e.Hear(3, &message.Standing{From: 3, Term: c.term})
+			}
+			_, due = e.Due(self, members)
+		}
+		if w.Now.Running != c.runs {
+			t.Errorf("%s: it runs again after %v, want %v", name, w.Now.Running, c.runs)
+		}
+	}
+}
