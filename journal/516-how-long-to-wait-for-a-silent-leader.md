@@ -30,7 +30,24 @@ A temporary patch had nodes count each client four times, as if there were 480. 
 
 No correction of [375](375-each-correction-of-health-turned-off.md) became needless, because the 20 ms stay. The other rules differ from this one only in a constant of `judge`, or in the setting `suspect-after`.
 
+## A ballot that was thrown away
+
+On 15 servers, 26 of the 30 groups of a silent zone had a leader within 125 ms of the first suspicion in their cell. The other four took 270 to 370 ms, and each had skipped a term.
+It did not come again in 62 elections on a calm machine, but it did with `--stolen`, where each campaign was logged. A split vote had been the guess, and was wrong.
+
+With three of five left, a ballot needs all three. One of them stalled for 150 ms. After 100 ms the candidate began a new campaign, and so ignored the vote that came as the third woke.
+That voter then gave the dead ballot its time, and refused the new one. Three groups had their leaders 170, 250 and 400 ms after it woke. Those whose candidate was the stalled node had them after 7 to 18.
+
+A replica now keeps a ballot while it lacks only voters that have not been heard since, and for a quarter of a timeout after they are. In six cuts of a zone at 30,000 a second, once for each build:
+
+| | Elections with a second campaign | The slowest write of each cut, ms |
+|---|---|---|
+| Before | 15 of 154 | 672, 570, 1,541, 1,096, 747, 358 |
+| Now | 7 of 101 | 635, 572, 673, 621, 395, 312 |
+
+That is within what such runs differ by. A run at 60,000 a second, which the three could not carry, was worse than the one before it. That the real servers had this cause is likely, and not shown.
+
 ## What is left
 
-On 15 servers, 26 of the 30 groups of a silent zone had a leader within 125 ms of the first suspicion in their cell. The other four took 270 to 370 ms. Each of them had skipped a term, so its first ballot had failed, or had lasted over 100 ms.
-All four were in one cell, where three of five were left, and were won by two of them. A slow third would explain it. It did not come again in 62 such elections on one machine, with each campaign logged.
+- A voter that has entered the term, and whose sync takes over 100 ms, still loses its vote. Its standing does not tell that from a split.
+- A full link still lengthens the wait, to six of its round trips. In the overloaded runs a zone's groups had no leader for 360 to 540 ms.
