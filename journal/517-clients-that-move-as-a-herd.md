@@ -35,7 +35,7 @@ Nodes told clients to avoid a neighbour for its whole probation, 1 to 8 s, and c
 - One of a crowd doubts a home that answers only after its turn, and not after 100 ms.
 
 With the first command of [516](516-how-long-to-wait-for-a-silent-leader.md), these four together took the median of the slowest writes from 872 and 1,016 ms to 630, and the resends from 6,000 a second to 2,100. They were not timed apart.
-A first try named a node on probation only if it was the only one. It was named anew whenever another's probation ended, and was dropped.
+[A first try](patches/517-probation-only-for-a-lone-node.patch) named a node on probation only if it was the only one. It was named anew whenever another's probation ended, and was dropped.
 
 Leaders herded in the same way, since no node on probation could be a successor. That now holds only if a majority is left. The busiest node led 9.7 of 22 groups on average, against 9.4 to 11.2, so **this gain is not shown.**
 
