@@ -369,3 +369,4 @@ Models wrote and checked all of it. An entry describes the code of its time, and
 - [525. What a forwarded write costs](525-what-a-forwarded-write-costs.md)
 - [526. What did not pay in the write path](526-what-did-not-pay-in-the-write-path.md)
 - [527. Heartbeats wait for the round](527-heartbeats-wait-for-the-round.md)
+- [498. Where the time goes, before the work on speed](498-where-the-time-goes-before.md)
