@@ -56,6 +56,19 @@ So the collapse is gone, and **80% of the capacity is missed** from 2,000 client
 
 With 470 clients, the slowest write of three faults took 270 ms after a kill, 155 after a freeze, 279 after a cut, and 638 after a cut from the clients alone. Without the turn and the bounds it took 414, 282, 180 and 556. That machine's noise is larger than those differences.
 
+On a quiet 32-core machine, one build ran three times in turn with the turn and the bounds on replies and news switched off, and on. Both had the later work on windows, homes and news, and the rule for closing.
+The faults had 470 clients and seven cores in all, which they filled.
+
+| | Off | On |
+|---|---|---|
+| The surge from 2,000 clients: thousands served a second | 33; 32; 45 | 48; 50; 56 |
+| Leaders deposed in it | 1; 1; 0 | 0; 0; 0 |
+| A kill: the slowest write, ms | 993; 870; 420 | 1,081; 416; 758 |
+| A freeze | 738; 325; 251 | 602; 337; 338 |
+| A cut | 619; 642; 457 | 615; 376; 511 |
+
+Neither collapsed on two cores. The failovers show no difference, but would hide one of tens of milliseconds.
+
 ## What it costs
 
 - Behind a TCP proxy whose far side dies, a client that has lately been in a surge takes up to two turns to leave that node: 1 s among 470, and 4 s among 2,000. So it does where the kernel tells nothing, as on other systems than Linux.
