@@ -46,8 +46,8 @@ The node's stages are of all requests in the first half minute. The backup's min
 **The machines mostly waited.** Half of a typical request passes outside the node, in the two gaps between packets. A read takes two round trips inside it.
 No phase has a long tail, since all generators wait for the same groups. The last two to finish had lost 41 and 46% of their time to their hosts.
 
-**Why the last requests were last.** It was not for lack of room. In an overload one server of a cell sent 340 to 380 MB a second, which is its link's limit, while another that was well sent 13.
-Clients left a slow home all together, and then gave up homes, which tripled the packets. Windows shrank just as a backlog had to be cleared.
+**Why the last requests were last.** It was not for lack of room. In an overload one server of a cell sent 340 to 380 MB a second, which is its link's limit, while another that was well sent about 20.
+Clients left a slow home all together, and packets then rose up to fourfold, as they do without homes. Windows shrank just as a backlog had to be cleared.
 
 So the work went to how clients and nodes coordinate: [one home through every fault](515-one-home-whatever-happens.md), [no herds](517-clients-that-move-as-a-herd.md), [windows](505-the-smallest-repair.md), and [a read in one round trip](520-a-read-takes-one-round-trip.md).
 
