@@ -370,3 +370,5 @@ Models wrote and checked all of it. An entry describes the code of its time, and
 - [526. What did not pay in the write path](526-what-did-not-pay-in-the-write-path.md)
 - [527. Heartbeats wait for the round](527-heartbeats-wait-for-the-round.md)
 - [498. Where the time goes, before the work on speed](498-where-the-time-goes-before.md)
+- [510. The node decides](510-the-node-decides.md)
+- [511. A shortage is waited out](511-a-shortage-is-waited-out.md)
