@@ -137,15 +137,16 @@ func (b *backlog) heldUpBy(p *proposal) bool {
 
 // cancelIfDue gives up forwarding p if it is of a backlog that is due, and would have to wait any longer.
 // The parts of a cancelled sequence would only be sent again, and the node's own kinds of write are few.
-// So are the confirms within their clients' credit, and a caller who chose the ID would lose the sale.
+// So are the confirms that go on their clients' credit alone, and a caller who chose the ID would lose the sale.
 func (ws *writes) cancelIfDue(p *proposal) {
 	if !ws.backlog.cancels(p.req) || p.once() || p.cancelled {
 		return
 	}
 	kind := p.req.Write.Kind()
-	lacksCredit := !p.req.Credited && ws.credit.spent(ws.w.Now.Running)
+	waived := ws.credit.waives(p)
+	lacksCredit := !waived && ws.credit.spent(ws.w.Now.Running)
 	mustWait := lacksCredit || ws.inFlight+overhead+int(p.room) >= window || ws.room.waitsForLanes(p.req)
-	tooLate := ws.backlog.wasUnread(p.req) && ws.backlog.noTimeForARound() && !(p.req.Credited && p.req.Write.EndsHold())
+	tooLate := ws.backlog.wasUnread(p.req) && ws.backlog.noTimeForARound() && !(waived && p.req.Write.EndsHold())
 	if (mustWait || tooLate) && (kind == command.Txn || kind == command.General || kind == command.Multi) {
 		ws.w.Mark("write.backlog-cancelled")
 		p.cancelled, p.room = true, 0 // if an earlier attempt has committed, its response is fetched

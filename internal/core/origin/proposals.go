@@ -29,6 +29,7 @@ type proposal struct {
 	cost    int32         // counted in the credit
 	sent    bool          // forwarded, and not only asked about
 
+	resend    bool // its cost is in credit.resends
 	listed    bool // it is in shareable
 	cancelled bool // its cancellation goes in its place
 	minted    bool // its ID is this node's own

@@ -48,8 +48,12 @@ func TestAWriteThatWasCaughtUnreadIsNotCancelledWithoutAQueue(t *testing.T) {
 }
 
 func TestACaughtConfirmWithinItsClientsCreditIsNotCancelled(t *testing.T) {
-	confirm := command.NewTxn(nil, command.ReplySum).With(command.Step{Op: command.IfEqual, Key: []byte("seat")})
-	for credited, want := range map[bool]command.Kind{true: command.Txn, false: command.Void} {
+	for _, c := range []struct {
+		op       command.Op
+		credited bool
+		want     command.Kind
+	}{{command.IfEqual, true, command.Txn}, {command.IfEqual, false, command.Void}, {command.IfAbsent, true, command.Void}} {
+		write := command.NewTxn(nil, command.ReplySum).With(command.Step{Op: c.op, Key: []byte("seat")})
 		b := &busy{unheard: newUnheard(2, 3)}
 		b.w.Network, b.write = b, b.writeFrom(1).Write
 		b.Flush()
@@ -60,10 +64,10 @@ func TestACaughtConfirmWithinItsClientsCreditIsNotCancelled(t *testing.T) {
 
 		b.forwarded = nil
 		b.writeFrom(1)
-		b.Submit(&request.Request{Kind: request.Write, Write: confirm, ID: outcome.NewID(1, 3, 0), CaughtBy: 2, Credited: credited, Source: 2, Owner: b.unheard})
+		b.Submit(&request.Request{Kind: request.Write, Write: write, ID: outcome.NewID(1, 3, 0), CaughtBy: 2, Credited: c.credited, Source: 2, Owner: b.unheard})
 		b.Flush()
-		if f := b.forwarded; len(f) != 2 || f[1].Write.Kind() != want {
-			t.Errorf("credited: %v; it forwarded %v", credited, f)
+		if f := b.forwarded; len(f) != 2 || f[1].Write.Kind() != c.want {
+			t.Errorf("%+v: it forwarded %v", c, f)
 		}
 	}
 }

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/lab/history"
+	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
 
@@ -52,6 +54,37 @@ func TestWhatCannotCommitInTimeIsCancelled(t *testing.T) {
 				s.expect(s.req(s.b, ahead), outcome.NotApplied, outcome.Cancelled)
 				s.commit(n)
 				s.expectValue(s.b, "count", "4")
+			})
+		})
+	}
+}
+
+// An origin lets such writes pass its own credit, and spares confirms, but not at the cost of their verdicts.
+func TestABacklogFromClientsWithCreditIsDecidedInTime(t *testing.T) {
+	for count, size := range map[int]int{400: 50_000, 5000: 4000} {
+		t.Run(fmt.Sprint(count), func(t *testing.T) {
+			tellTimes(t, 2, 3, func(s *stage) {
+				s.warm(s.outsider)
+				var holds, confirms []*call
+				for i := range count {
+					holds = append(holds, s.req(s.b, s.set(0, key(0, seats+i), "held")))
+				}
+				for _, c := range holds {
+					s.expect(c, outcome.Committed)
+				}
+				s.pass(10 * timeout)
+
+				s.narrowLanes(100 * time.Nanosecond)
+				s.leader.crash(false)
+				for i := range count {
+					seat, sold := key(0, seats+i), strings.Repeat("x", size)
+					c := newCall(s.txn(0, []string{"SET", seat, history.Value([]byte(sold)), "IFEQ", "held"}, command.ReplyOK,
+						step(command.IfEqual, seat, "held", 0), step(command.Set, seat, sold, command.Forever)), history.Resendable, 0)
+					c.Credited = true
+					confirms = append(confirms, s.send(s.outsider, c, nil))
+				}
+				s.expectVerdictsInTime(confirms)
+				s.reached("write.backlog-cancelled")
 			})
 		})
 	}

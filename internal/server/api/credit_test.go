@@ -29,6 +29,27 @@ func (r *rig) dialWithCredit() *client {
 	return c
 }
 
+func TestAResendIsCreditedOnlyIfItsClientKeepsTheCredit(t *testing.T) {
+	t.Parallel()
+	for keeps, dial := range map[bool]func(*rig) *client{true: (*rig).dialWithCredit, false: (*rig).dialTagged} {
+		r := start(t)
+		r.stall("k", true)
+		dial(r).send("REQ " + testID(1) + " SET k v")
+		r.waitSubmitted(1)
+		var credited []bool
+		r.with(func() {
+			for _, lane := range r.lanes {
+				for _, w := range lane {
+					credited = append(credited, w.Credited)
+				}
+			}
+		})
+		if len(credited) != 1 || credited[0] != keeps {
+			t.Errorf("the client keeps it: %v; credited: %v", keeps, credited)
+		}
+	}
+}
+
 // waitUnread waits until so many connections have input that is left for lack of credit.
 func (r *rig) waitUnread(conns int) {
 	r.t.Helper()
