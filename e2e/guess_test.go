@@ -58,10 +58,13 @@ func TestAClusterOfLevel11TakesNothingFromANodeThatHasGuessed(t *testing.T) {
 
 	must(t, other.Stop(bounded(t))) // against the steps
 	o.startWith(binary(t), other)
-	_, said, err := pipeThrough(t, nil, "can-stop", leader.Name, "--addr", other.Addr)
-	if err == nil || !strings.Contains(said, "first restart "+guesser.Name) {
-		t.Errorf("can-stop ended with %v: %s", err, said)
-	}
+	eventually(t, "can-stop names the guesser", func() bool { // whose report may come too late for it
+		_, said, err := pipeThrough(t, nil, "can-stop", leader.Name, "--addr", other.Addr)
+		if err == nil {
+			t.Fatalf("can-stop agrees: %s", said)
+		}
+		return strings.Contains(said, "first restart "+guesser.Name)
+	})
 	o.roll(binary(t), guesser)
 	eventually(t, "the guess is gone", func() bool { return !withholdsGuess(guesser) })
 	o.roll(binary(t), leader)

@@ -58,12 +58,14 @@ type guessKeeper struct {
 }
 
 // storeGuesses must come before the replicas start, since they may save their states.
+// It notes which files there are, because an operator may remove one as soon as a replica has logged its guess.
 func (s *server) storeGuesses() {
 	for _, g := range s.guesses().withheld {
 		if err := wholefile.Create(guessFile(s.cfg.Data, g), 0o600, nil); err != nil && !errors.Is(err, fs.ErrExist) {
 			s.log.Warn("cannot record a guess, so a restart may take it for the truth", "group", g, "err", err)
 		}
 	}
+	s.guessFiles = storedGuesses(s.cfg.Data)
 }
 
 func (k *guessKeeper) run(ctx context.Context) {

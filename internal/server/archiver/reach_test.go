@@ -1,7 +1,6 @@
 package archiver
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -19,7 +18,9 @@ func archived(r *rig, baseEvery time.Duration) (folder Folder, last uint64) {
 	must(r, r.stop())
 	c, err := list(r.Context(), folder)
 	must(r, err)
-	contains(r.T, fmt.Sprint(len(c.reaches), " mark"), "1 mark")
+	if len(c.reaches) != 1 {
+		r.Fatalf("the archive has %d marks, want one", len(c.reaches))
+	}
 	last = c.last() / 2
 	for n := last + 1; n <= c.last(); n++ {
 		must(r, os.Remove(folder.path(segmentName(n))))
