@@ -49,8 +49,8 @@ func TestASilentConnectionThatTCPAcknowledgesIsKeptLonger(t *testing.T) {
 	if err := c.Connect(ctx); err != nil {
 		t.Fatal(err)
 	}
-	c.frozen.Store(true)
 	began := time.Now()
+	c.frozen.Store(true)
 	go c.Set(t.Context(), "seat", "ann", 0)
 	select {
 	case at := <-closed:

@@ -51,3 +51,17 @@ func TestAnUnsentCopyDoesNotEndTheTimeOfAnOpenAttempt(t *testing.T) {
 		t.Errorf("got %v, want %v", got, want)
 	}
 }
+
+func TestAnAttemptThatNeverLeftDoesNotEndTheTimeOfItsCopy(t *testing.T) {
+	const ms = time.Millisecond
+	s := newStory(t)
+	r := s.pending.find(s.submit('a', resumed))
+	first := s.ticket("n1 REQ a")
+	s.SetView(s.now, View{1: {Silent: true}})
+	s.Leader(s.now, 2, 4, 2)
+	s.ticket("n2 REQ a")
+	s.Unsent(s.now, first)
+	if got, want := r.SlowestAttempt(s.now+8*ms), (Attempt{0, 8 * ms}); got != want {
+		t.Errorf("got %v, want %v", got, want)
+	}
+}

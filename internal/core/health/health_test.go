@@ -156,6 +156,23 @@ func TestHowSoonAMajoritySuspectsABadNode(t *testing.T) {
 	}
 }
 
+// They also make pings rarer, so the first may leave some time after the freeze.
+func TestPastStallsLengthenTheWaitForAPingToHalfATimeoutAtMost(t *testing.T) {
+	m := newMesh()
+	m.run(time.Second)
+	for range 3 {
+		for _, node := range nodes {
+			m.stall(node, 150*ms)
+			m.run(400 * ms)
+		}
+	}
+	m.stall(1, never)
+	interval := m.monitors[2].peer(1).leastInterval
+	if took := m.until(time.Second, m.agreed); took < 100*ms || took > 110*ms+interval {
+		t.Errorf("agreed after %v, with a ping every %v", took, interval)
+	}
+}
+
 func TestClientsAreToldToAvoidASlowNodeByItselfAndByOthers(t *testing.T) {
 	m := newMesh()
 	m.run(time.Second)
