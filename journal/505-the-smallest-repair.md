@@ -80,4 +80,4 @@ Verdicts in a surge with a freeze are still late on such nodes, so [P1](bugs/P1-
 Only the node can tell those apart, and a window cannot be under one request. That needs another design.
 
 In `surge-freeze` with 470 clients and nodes on one core, 2 and 57 held writes were late with these changes, and 5 and 11 without. The generator lagged in the former.
-Neither build had a confirm refused there, so the sparing is shown only by its test, and by 397's runs.
+Neither build had a confirm refused there, so the sparing is shown only by its test, and by 397's runs. It had no bound, and [has one now](548-a-check-of-the-changed-tests.md#a-promise-that-had-got-weaker).

@@ -28,7 +28,7 @@ The silence is then counted from the last reply, and not from the poll that saw 
 
 With 150 clients on four busy cores, and gaps of 2 to 7 ms, the monitor's share of the client's time fell from 11.2 and 11.3% to 6.8, 7.7 and 7.7%.
 
-My first form rested for two gaps less the silence so far, and gained little. I had guessed that gaps were 10 ms or more.
+The first form rested for two gaps less the silence so far, and gained little. We had guessed that gaps were 10 ms or more.
 One timer for all the clients of a process was not built: it would help only the generator.
 Its gain on 32 cores was not measured: the one sitting for it had a host that withheld 12 cores, and gave no figures.
 

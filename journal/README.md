@@ -372,3 +372,4 @@ Models wrote and checked all of it. An entry describes the code of its time, and
 - [498. Where the time goes, before the work on speed](498-where-the-time-goes-before.md)
 - [510. The node decides](510-the-node-decides.md)
 - [511. A shortage is waited out](511-a-shortage-is-waited-out.md)
+- [548. A check of the changed tests](548-a-check-of-the-changed-tests.md)

@@ -734,3 +734,4 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [surge-1. Confirms waited out their timeout, and writes ended as `Unknown` with no cut](surge-1-confirms-waited-out-their-timeout.md)
 - [surge-3. On a full link to the clients, writes ended as `Unknown`, and a backlog still grows](surge-3-a-full-link-to-the-clients.md) **open**
 - [stall-1. Copies to huge pages stopped a busy process](stall-1-copies-to-huge-pages-stopped-the-process.md)
+- [credit-1. Resends passed the origin's credit without a bound](credit-1-resends-passed-the-origins-credit.md)
