@@ -292,3 +292,21 @@ func TestAnUntroubledGroupIsTickedOnlyWhenItMayHaveStalled(t *testing.T) {
 		}
 	}
 }
+
+// The writes pass their home by. Each used to go back to the queue's tail because the other waited there, without end.
+func TestARequestKeepsItsTurnIfItIsRoutedToWhereItWaited(t *testing.T) {
+	s := newStory(t)
+	s.SetHomes(Homes{Order: []cluster.NodeID{3, 1, 2}})
+	s.Leader(s.now, 3, 3, 0)
+	s.narrow()
+	for name := range byte(narrowCredit + 2) {
+		s.submit('a'+name, once)
+	}
+	if sent := s.count("n1 REQ"); sent != narrowCredit {
+		t.Fatalf("%d were sent, want %d", sent, narrowCredit)
+	}
+	s.answer("n1 REQ a", outcome.Outcome{Status: outcome.Committed})
+	if s.count("n1 REQ e") != 1 {
+		t.Error("the next write was not sent")
+	}
+}

@@ -9,7 +9,12 @@ type agenda struct {
 	events  []event // a heap; container/heap would allocate for each
 	planned uint64
 	still   time.Duration // when all that is under way will be over
+
+	atInstant int // events since time last passed
 }
+
+// mostAtOneInstant ends a loop without end as a failure, before it has taken all of the machine's memory.
+const mostAtOneInstant = 2_000_000
 
 type event struct {
 	at     time.Duration
@@ -64,6 +69,11 @@ func (a *agenda) passUntil(limit time.Duration, done func() bool) bool {
 			return false
 		}
 		e := a.pop()
+		if a.atInstant++; e.at != a.now {
+			a.atInstant = 0
+		} else if a.atInstant > mostAtOneInstant {
+			panic(&Failure{"liveness", a.now, "events follow each other without end, and no time passes"})
+		}
 		a.now = e.at
 		e.do()
 	}
