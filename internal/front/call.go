@@ -33,12 +33,13 @@ type Call struct {
 	pipeline   *Pipeline
 	command    *Label
 	state      callState
-	incomplete bool  // it has yet to fetch a response
-	once       bool  // its write has ONCE
-	first      bool  // it goes before those that wait for credit
-	unleased   bool  // its write has REQ, and may follow one with ONCE
-	tag        int64 // its number on a tagged connection, or 0
-	turn       int64 // among its connection's writes with ONCE
+	incomplete bool       // it has yet to fetch a response
+	once       bool       // its write has ONCE
+	first      bool       // it goes before those that wait for credit
+	unleased   bool       // its write has REQ, and may follow one with ONCE
+	packet     packetSlot // while it runs, if it is a read and its connection keeps a gap
+	tag        int64      // its number on a tagged connection, or 0
+	turn       int64      // among its connection's writes with ONCE
 	one        [1]request.Request
 
 	cost          int   // as charged to the connection
@@ -112,7 +113,7 @@ func (k *Call) isLike(other *Call) bool {
 }
 
 // Finished implements [request.Owner].
-// Of a burst of calls, only the first wakes the driver.
+// Of a burst of calls, only the first wakes the driver, and the last read of a packet.
 func (k *Call) Finished(r *request.Request) {
 	p := k.pipeline
 	if k.once && r == k.Request() && k.Slot != NoSlot && !r.Skipped {
@@ -122,7 +123,11 @@ func (k *Call) Finished(r *request.Request) {
 }
 
 func (k *Call) handBack() {
-	if p := k.pipeline; p.finished.push(k) {
+	p := k.pipeline
+	switch first, endsPacket := p.finished.push(k); {
+	case endsPacket:
+		p.driver.WakeNow()
+	case first:
 		p.driver.Wake()
 	}
 }
@@ -148,6 +153,9 @@ func (k *Call) begin(batch []*request.Request) []*request.Request {
 		owner = d
 	}
 	k.state, k.began = running, k.pipeline.Now
+	if p := k.pipeline; p.toldGap > 0 && k.kind() == request.Read && k.waiter == nil {
+		k.packet = p.packet.add()
+	}
 	for i := range k.Reqs {
 		r := &k.Reqs[i]
 		r.Owner, r.Items, r.Refused, r.Skipped = owner, r.Items[:0], false, false
@@ -292,25 +300,36 @@ func (q *callQueue) pop() *Call {
 
 // A finishedList carries calls from the Cluster's goroutines to a connection's.
 type finishedList struct {
-	mu    sync.Mutex
-	calls []*Call
+	mu      sync.Mutex
+	calls   []*Call
+	packets openPackets
 }
 
-// push adds k, and reports whether it is the first.
-func (l *finishedList) push(k *Call) (first bool) {
+// await counts the reads of a packet that are about to be submitted.
+func (l *finishedList) await(slot packetSlot, reads int32) {
 	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.packets.begin(slot, reads)
+}
+
+// push adds k, and reports whether it is the first in the list, and whether the last read of its packet.
+func (l *finishedList) push(k *Call) (first, endsPacket bool) {
+	l.mu.Lock()
+	if k.packet != 0 {
+		endsPacket, k.packet = l.packets.finish(k.packet), 0
+	}
 	l.calls = append(l.calls, k)
 	first = len(l.calls) == 1
 	l.mu.Unlock()
-	return first
+	return first, endsPacket
 }
 
 // swap empties the list, which takes over the memory of an earlier result.
-func (l *finishedList) swap(used []*Call) []*Call {
+func (l *finishedList) swap(used []*Call) ([]*Call, packetNews) {
 	clear(used)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	calls := l.calls
 	l.calls = used[:0]
-	return calls
+	return calls, l.packets.takeNews()
 }

@@ -47,11 +47,31 @@ func (p *Pipeline) pushCrowd() {
 
 // RepliesDue returns when the output is to be written. It waits for the node's gap, but only
 // for the sake of further replies, and only if it is a few ordinary ones. See [flow.Gap].
+//
+// The client keeps that gap too, so its reads have waited once. The replies therefore fall in step with its packets: they leave
+// when the last read of one has finished, up to half a gap early or late. See journal/544-replies-in-step-with-requests.md.
 func (p *Pipeline) RepliesDue() time.Duration {
-	if o := &p.Out; p.calls == 0 || o.urgent || o.replies >= flow.FullPacket || o.Unsent() >= fullPacketBytes {
+	switch o := &p.Out; {
+	case p.calls == 0 || o.urgent || o.replies >= flow.FullPacket || o.Unsent() >= fullPacketBytes:
 		return 0
+	case o.packets.ended:
+		return o.gapBegan + p.toldGap/2
+	case o.packets.open > 0:
+		return o.takenAt + p.toldGap*3/2
+	default:
+		return o.gapBegan + p.toldGap
 	}
-	return p.Out.takenAt + p.toldGap
+}
+
+// beginGap notes that the output has been taken. If that was early, the next gap
+// begins when this one would have ended. So being in step adds no packets.
+func (p *Pipeline) beginGap() {
+	o := &p.Out
+	began := p.Now
+	if o.packets.ended {
+		began = min(max(o.gapBegan+p.toldGap, p.Now), p.Now+p.toldGap/2)
+	}
+	o.replies, o.urgent, o.packets.ended, o.takenAt, o.gapBegan = 0, false, false, p.Now, began
 }
 
 // GathersReplies reports whether the replies to come should wait for the node's next intake, so that they share a packet.

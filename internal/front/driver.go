@@ -17,6 +17,8 @@ type Driver interface {
 	Poll(done func() bool)
 	// Wake asks for a call of Advance. Any goroutine may call it, and it does not block.
 	Wake()
+	// WakeNow is Wake, without the wait of [Pipeline.GathersReplies].
+	WakeNow()
 	// HangUp closes the connection soon, whatever it is owed. It is called as Wake is.
 	HangUp()
 

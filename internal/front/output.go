@@ -14,9 +14,10 @@ type Output struct {
 	appended, sent int64   // bytes, since the connection began
 
 	// For [Pipeline.RepliesDue]:
-	replies int
-	urgent  bool // it has news, or an answer to a question such as PING or FATE
-	takenAt time.Duration
+	replies           int
+	urgent            bool       // it has news, or an answer to a question such as PING or FATE
+	packets           packetNews // ended is since the output was taken
+	takenAt, gapBegan time.Duration
 }
 
 const maxPooledOutput = 4 << 20
@@ -74,7 +75,7 @@ func (p *Pipeline) TakeOutput() (replies []byte, large bool) {
 	o := &p.Out
 	o.sending, large = o.buf, o.large
 	o.buf, o.large = nil, false
-	o.replies, o.urgent, o.takenAt = 0, false, p.Now
+	p.beginGap()
 	return *o.sending, large
 }
 

@@ -56,6 +56,7 @@ type Pipeline struct {
 	slots       slotOrder
 	batch       []*request.Request // run, but not yet submitted
 	open        openReads          // in that
+	packet      nextPacket         // likewise
 	usedGroups  groupSet
 	finished    finishedList // the one field that the Cluster's goroutines touch
 	taken       []*Call      // the last that were taken from finished
@@ -125,7 +126,9 @@ func (p *Pipeline) step(now time.Duration) (more bool) {
 	full := p.Out.appended + StepOutput
 	p.collectUntil(full)
 	if len(p.uncollected) == 0 {
-		p.taken = p.finished.swap(p.taken)
+		var news packetNews
+		p.taken, news = p.finished.swap(p.taken)
+		p.Out.packets = packetNews{news.open, news.ended || p.Out.packets.ended}
 		p.uncollected = p.taken
 		p.collectUntil(full)
 	}
@@ -138,6 +141,10 @@ func (p *Pipeline) step(now time.Duration) (more bool) {
 	p.startDeferred()
 	if len(p.batch) > 0 {
 		p.open.closeAll()
+		if p.packet.reads > 0 {
+			p.packet.submit(&p.finished)
+			p.Out.packets.open++
+		}
 		p.env.cluster.Submit(p.batch)
 		clear(p.batch)
 		p.batch = p.batch[:0]

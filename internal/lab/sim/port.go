@@ -78,6 +78,9 @@ func (pt *port) Wake() {
 	}
 }
 
+// WakeNow implements [front.Driver].
+func (pt *port) WakeNow() { pt.Wake() }
+
 // turn lets the reader look whether it can go on, and then does the writer's part.
 func (pt *port) turn() {
 	d := pt.door

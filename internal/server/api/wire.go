@@ -205,6 +205,12 @@ func (w *wire) Wake() {
 	w.raiseReader()
 }
 
+// WakeNow implements [front.Driver].
+func (w *wire) WakeNow() {
+	w.writing.Wake()
+	w.raiseReader()
+}
+
 func (w *wire) raiseReader() {
 	if w.awaits.Load() > 0 {
 		w.wakeReader.raise()
