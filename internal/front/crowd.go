@@ -52,7 +52,7 @@ func (p *Pipeline) pushCrowd() {
 // when the last read of one has finished, up to half a gap early or late. See journal/544-replies-in-step-with-requests.md.
 func (p *Pipeline) RepliesDue() time.Duration {
 	switch o := &p.Out; {
-	case p.calls == 0 || o.urgent || o.replies >= flow.FullPacket || o.Unsent() >= fullPacketBytes:
+	case p.calls == 0 || o.urgent || o.isFull() || o.Unsent() >= fullPacketBytes:
 		return 0
 	case o.packets.ended:
 		return o.gapBegan + p.toldGap/2
@@ -63,12 +63,21 @@ func (p *Pipeline) RepliesDue() time.Duration {
 	}
 }
 
+// isFull reports whether there are enough replies for a packet. It takes twice as many
+// amid the reads of a client's packet, since the rest of those would need another.
+func (o *Output) isFull() bool {
+	if o.packets.open > 0 && !o.packets.ended {
+		return o.replies >= 2*flow.FullPacket
+	}
+	return o.replies >= flow.FullPacket
+}
+
 // beginGap notes that the output has been taken. If that was early, the next gap
 // begins when this one would have ended. So being in step adds no packets.
 func (p *Pipeline) beginGap() {
 	o := &p.Out
 	began := p.Now
-	if o.packets.ended {
+	if o.packets.ended && !o.isFull() {
 		began = min(max(o.gapBegan+p.toldGap, p.Now), p.Now+p.toldGap/2)
 	}
 	o.replies, o.urgent, o.packets.ended, o.takenAt, o.gapBegan = 0, false, false, p.Now, began

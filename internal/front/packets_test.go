@@ -71,6 +71,8 @@ func TestRepliesLeaveWhenAPacketsLastReadHasFinished(t *testing.T) {
 		"early":                  {map[int][]int{0: {9}, 20: {2, 3}}, []int{9, 23}},
 		"too early":              {map[int][]int{0: {15}, 20: {1}}, []int{15, 25}},
 		"packets that overlap":   {map[int][]int{0: {25}, 20: {22, 26}, 40: {24, 27}}, []int{25, 46, 67}},
+		"a full packet":          {map[int][]int{0: {5}, 20: append(slices.Repeat([]int{2}, flow.FullPacket), 6)}, []int{5, 26}},
+		"two full packets":       {map[int][]int{0: {5}, 20: append(slices.Repeat([]int{2}, 2*flow.FullPacket), 6)}, []int{5, 22, 32}},
 		"a read that is stalled": {map[int][]int{0: {5}, 20: {3, 999}, 40: {7}, 60: {6}}, []int{5, 35, 47, 66}},
 	} {
 		conn := newGappedConn()
