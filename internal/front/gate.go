@@ -63,6 +63,11 @@ func (g *Gate) report(now time.Duration) flow.Report {
 	return r.Holding(int(g.outstanding.Load()), int(g.total.Load()))
 }
 
+// calm reports whether requests queue for less than half a timeout, and the node is not overloaded.
+func (g *Gate) calm(now, timeout time.Duration) bool {
+	return time.Duration(g.queue.Load()) < max(timeout, leastTimeout)/2 && int64(now) >= g.overloadEnds.Load()
+}
+
 // hear takes a client's demand.
 func (g *Gate) hear(now time.Duration, d flow.Demand) {
 	g.mu.Lock()

@@ -51,7 +51,7 @@ func (g *Group[T]) account(node cluster.NodeID) *account {
 	if g.cfg.Outbox != nil {
 		a.outbox = g.cfg.Outbox(node)
 	} else {
-		a.outbox = NewOutbox(unshared{})
+		a.outbox = NewOutbox(unshared{}, new(Baseline))
 	}
 	g.accounts = append(g.accounts, a)
 	return a

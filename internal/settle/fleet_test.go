@@ -125,10 +125,11 @@ func (f *fleet) join(timeout time.Duration) *gateway {
 		gw.deadline, cfg.Impatient = 10*time.Second, true
 	}
 	var nodes []cluster.NodeID
+	baseline := new(Baseline)
 	for id, g := range f.governors[1:] {
 		g.SetElectionTimeout(f.timeout)
 		node := cluster.NodeID(1 + id)
-		nodes, gw.outboxes[node] = append(nodes, node), NewOutbox(unshared{})
+		nodes, gw.outboxes[node] = append(nodes, node), NewOutbox(unshared{}, baseline)
 		gw.outboxes[node].Hear(f.report(node))
 	}
 	for group, leader := range f.leaders {

@@ -30,7 +30,7 @@ func TestWritesAreServedOrRefusedInTimeAsASurgeBegins(t *testing.T) {
 func TestAMildOverloadIsProvedThoughAnswersComeInSpells(t *testing.T) {
 	open := mark.OpenBug(t, "surge-3", "nothing is refused")
 	const served, offered, spell = 24, 32, 500 * ms
-	o := NewOutbox(unshared{})
+	o := NewOutbox(unshared{}, new(Baseline))
 	o.Hear(flow.Report{Allowance: 1, Queue: 100 * ms})
 	var node flow.Judge
 	now := time.Hour

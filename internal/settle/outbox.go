@@ -16,7 +16,7 @@ import (
 //
 // Invariants:
 //  1. outstanding is the sum of what the groups and their shortcuts have posted, and waiting that of their requests in the queue.
-//  2. Nothing is refused unless the client is impatient, and its judge has found an overload.
+//  2. Nothing is refused unless the client is impatient, its judge has found an overload, and that is no shortage to be waited out.
 //     The door is then shut while half a window waits, or a whole one for a group with nothing waiting. What goes first is never refused.
 type Outbox struct {
 	mu        Locker
@@ -26,6 +26,10 @@ type Outbox struct {
 	judge                overloadJudge
 	outstanding, waiting int // cost
 	first, ordinary      []Turn
+
+	baseline *Baseline
+	unbooked booking
+	trend    trend // as of the last booking
 }
 
 // A Locker guards what groups share. A *sync.Mutex is one.
@@ -44,16 +48,17 @@ func (unshared) Unlock() {}
 type Turn struct {
 	Group int // its [Config.ID]
 
-	ticket  Ticket
-	cost    int
-	queued  Time
-	called  Time // when the request was submitted
-	refused bool
+	ticket   Ticket
+	cost     int
+	queued   Time
+	called   Time // when the request was submitted
+	halfTime Time // see [Group.halfTime]
+	refused  bool
 }
 
-// NewOutbox returns an empty Outbox, which uses mu.
-func NewOutbox(mu Locker) *Outbox {
-	return &Outbox{mu: mu, window: window{timeout: shortestTimeout, report: flow.InitialReport()}}
+// NewOutbox returns an empty Outbox, which uses mu. All those of a client have the same baseline.
+func NewOutbox(mu Locker, baseline *Baseline) *Outbox {
+	return &Outbox{mu: mu, baseline: baseline, window: window{timeout: shortestTimeout, report: flow.InitialReport()}}
 }
 
 // Hear takes the node's latest report.
@@ -121,13 +126,19 @@ func (o *Outbox) enter(now Time, cost int, isNew bool) (goes bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if isNew {
-		o.judge.offered += cost
+		o.noteOffered(now, cost)
 	}
 	if o.waiting > 0 || !o.window.admits(now, o.outstanding, cost) {
 		return false
 	}
 	o.count(cost)
 	return true
+}
+
+func (o *Outbox) noteOffered(now Time, cost int) {
+	o.judge.offered += cost
+	o.unbooked.offered += cost
+	o.book(now)
 }
 
 // count changes the cost that is outstanding.
@@ -221,15 +232,28 @@ func (o *Outbox) post(now Time, p posting) (ready bool) {
 		o.window.timeout, o.impatient = p.timeout, p.impatient
 	}
 	if p.served > 0 || p.shed {
+		o.unbooked.served += p.served
+		o.book(now)
+		trend := o.backlogTrend(now)
 		if p.served > 0 {
 			o.window.overloaded = o.overloaded(now)
+			o.window.slack = o.slack()
 			o.window.served(now, p.took, o.unexplainedWait(now), p.served)
 		} else {
 			o.window.shed()
 		}
-		o.judge.answered(now, p.served, o.waiting, &o.window)
+		o.judge.answered(now, p.served, o.waiting, trend, &o.window)
 	}
 	return o.hasTurn(now) || o.waitedTooLong(now)
+}
+
+// slack returns how much longer than the target requests may queue at the node. What looks like a queue after a fault is
+// largely its voters' stalls, and a load that has not risen would be starved for it. See journal/541-slack-for-a-steady-load.md.
+func (o *Outbox) slack() time.Duration {
+	if o.trend == steady && o.impatient {
+		return o.window.timeout / 2
+	}
+	return 0
 }
 
 // unexplainedWait returns the age of a backlog that may yet be taken for an overload, or zero.

@@ -386,7 +386,7 @@ type pair struct {
 func newPair(t *testing.T) *pair {
 	p := &pair{a: newStory(t), b: newStory(t), outboxes: map[cluster.NodeID]*Outbox{}}
 	for node := range cluster.NodeID(10) {
-		p.outboxes[node] = NewOutbox(unshared{})
+		p.outboxes[node] = NewOutbox(unshared{}, new(Baseline))
 	}
 	for id, s := range []*story{p.a, p.b} {
 		s.accounts, s.cfg.ID = nil, id

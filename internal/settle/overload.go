@@ -31,20 +31,20 @@ const (
 )
 
 // answered counts an answer, while so much waits. served is zero if the node has turned the request away.
-func (j *overloadJudge) answered(now Time, served, waiting int, w *window) {
+func (j *overloadJudge) answered(now Time, served, waiting int, t trend, w *window) {
 	j.answers, j.served = j.answers+1, j.served+served
 	if served == 0 || w.saturated() {
 		j.saturated++
 	}
 	if now-j.began >= w.timeout/2 && j.served > 0 {
-		j.endPeriod(now, waiting, w)
+		j.endPeriod(now, waiting, t, w)
 	}
-	if w.report.Overloaded || now < j.own.Until {
+	if t == surging && (w.report.Overloaded || now < j.own.Until) {
 		j.until = max(j.until, now+2*w.timeout+2*w.round())
 	}
 }
 
-func (j *overloadJudge) endPeriod(now Time, waiting int, w *window) {
+func (j *overloadJudge) endPeriod(now Time, waiting int, t trend, w *window) {
 	refused := j.refused * j.served / j.answers
 	length := min(now-j.began, 2*w.timeout) // a longer one has a stall or an idle time, and counts in part
 	offered := float64(j.offered+refused) * float64(length) / float64(now-j.began)
@@ -59,6 +59,9 @@ func (j *overloadJudge) endPeriod(now Time, waiting int, w *window) {
 	}
 	if !w.report.Overloaded {
 		j.own.Hear(now, ownPatience*w.timeout, d)
+	}
+	if t == steady { // the node's other clients are not to refuse for a shortage either
+		d.Offered = min(d.Offered, d.Served)
 	}
 	if (waiting > 0 || j.saturated > 0) && w.way() < w.longestWay() { // a queue on the client's own way is not the node's affair
 		j.untold = d

@@ -117,7 +117,7 @@ func (o *Outbox) enterAtOnce(now Time, cost int) (goes bool) {
 	if o.waiting > 0 || !o.window.admits(now, o.outstanding, cost) {
 		return false
 	}
-	o.judge.offered += cost
+	o.noteOffered(now, cost)
 	o.count(cost)
 	return true
 }

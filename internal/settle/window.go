@@ -17,7 +17,8 @@ const widestWindow = 1 << 18
 type window struct {
 	timeout    time.Duration // see [Group.timeout]
 	report     flow.Report
-	overloaded bool // as of the latest answer
+	overloaded bool          // as of the latest answer
+	slack      time.Duration // likewise; see [Outbox.slack]
 
 	borrowed      int // see [Outbox.trustAtMost]
 	borrowedUntil Time
@@ -61,7 +62,7 @@ func (w *window) longestWay() time.Duration { return 2 * w.timeout }
 
 // saturated reports whether a wider window would only lengthen a queue.
 func (w *window) saturated() bool {
-	return w.queue() >= w.target()*3/4 || w.way() >= w.longestWay()
+	return w.queue() >= w.target()*3/4+w.slack || w.way() >= w.longestWay()
 }
 
 // served counts an answer to a request of the given cost, which had been out for took.
@@ -72,7 +73,7 @@ func (w *window) served(now Time, took, backlog time.Duration, cost int) {
 	w.earned = w.left(now)
 	kept := float64(w.target()) / float64(w.target()+gap)
 	w.cost, w.time, w.answered = w.cost*kept+float64(cost), w.time*kept+float64(took)*float64(cost), now
-	w.span = min(w.way(), w.longestWay()) + w.target()
+	w.span = min(w.way(), w.longestWay()) + w.target() + w.slack
 	w.span += min(max(backlog-2*w.timeout, 0), w.span) / 4
 	if !w.saturated() { // so that it doubles in each round, however long that is
 		w.span += w.way()
@@ -100,7 +101,7 @@ func (w *window) admits(now Time, outstanding, cost int) bool {
 func (w *window) limit(now Time) int {
 	earned := int(w.left(now))
 	if !w.saturated() { // a way that has suddenly grown has not lowered what the node can serve
-		earned = max(earned, w.servesIn(min(2*w.way(), w.longestWay())))
+		earned = max(earned, w.servesIn(min(2*w.way()+w.slack, w.longestWay())))
 	}
 	assured := int(float64(w.report.Share) * min(w.round(), w.longestWay()).Seconds())
 	return min(max(w.allowance(now)+earned, assured), widestWindow)

@@ -13,6 +13,7 @@ type gateway struct {
 	s         *sim
 	libraries []*library
 	outboxes  map[cluster.NodeID]*settle.Outbox
+	baseline  settle.Baseline
 	monitor   *settle.Monitor
 	homeLag   time.Duration       // see useHomes
 	chooser   *settle.HomeChooser // nil unless the run has homes
