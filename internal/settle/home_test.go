@@ -310,3 +310,21 @@ func TestARequestKeepsItsTurnIfItIsRoutedToWhereItWaited(t *testing.T) {
 		t.Error("the next write was not sent")
 	}
 }
+
+// The group's home has room for it, but the write passes its home by. It used to be offered again and again.
+func TestAWriteThatWaitsForALeaderIsOfferedOnceInAnEvent(t *testing.T) {
+	s := newHomeStory(t)
+	s.Leader(s.now, 3, 3, 0)
+	s.route.peer(2).crowded = s.now
+	r := resumed
+	r.Once = true
+	s.submit('a', r)
+	s.wait(electionTimeout / 2)
+	if s.count("REQ") != 0 {
+		t.Error("it was sent to a crowded node")
+	}
+	s.wait(electionTimeout)
+	if s.count("REQ a") == 0 {
+		t.Error("it was never sent")
+	}
+}

@@ -10,4 +10,6 @@ A write with `Once` passes a home that knows of no leader, and `keepsTurn` did n
 **The fix.** Routing decides: a request that it leads back to where it has waited keeps its turn. That holds for any rule that `keepsTurn` lacks.
 The simulator now fails a seed in which no time passes for two million events or turns.
 
-**The test** is TestARequestKeepsItsTurnIfItIsRoutedToWhereItWaited.
+**Its other victim** hung a hunt for a planted bug. The line of writes that wait for a leader was offered for as long as the home had room, and such a write came back to it. A line is now offered only as far as it reached when the event began.
+
+**The tests** are TestARequestKeepsItsTurnIfItIsRoutedToWhereItWaited and TestAWriteThatWaitsForALeaderIsOfferedOnceInAnEvent.
