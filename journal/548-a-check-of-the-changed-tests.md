@@ -1,6 +1,6 @@
 # 548. A check of the changed tests
 
-A model that wrote none of it read each change since 626331d8 to a judge, a test or a document, up to [527](527-heartbeats-wait-for-the-round.md).
+A model that wrote none of it read each change since 626331d8 to a judge, a test or a document, up to b28ba8f5.
 
 ## A promise that had got weaker
 
@@ -31,3 +31,4 @@ They give the three times, every write that an election found open is in the thi
 
 - **516's half timeout counts from a ping,** and noisy hosts make pings rarer, up to one in 72 ms. In the model of `health`, a frozen node was suspected after 126 to 168 ms. The changelog had promised 100.
 - **A backlog of writes that lose is late behind a narrow link,** also at 626331d8. Take TestABacklogFromClientsWithCreditIsDecidedInTime without its holds and its credit: 363 of 400 verdicts are late. Probably the leader grants much credit, since such writes cost it little. It was not traced, or tried on real processes.
+- **A client whose load has not risen now refuses after nearly half its timeout,** where it took under a second. The guarantees say so, but it is a later answer than they gave.
