@@ -3,6 +3,8 @@ package settle
 import (
 	"testing"
 	"time"
+
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
 const crowdTurn = 2 * time.Second
@@ -69,5 +71,25 @@ func TestAGroupThatOnlyWaitsAsksInItsClientsTurn(t *testing.T) {
 	s.Leader(s.now, 2, 3, 0)
 	if s.wait(2 * maxSearchBackoff); s.count("LOCATE") == 0 {
 		t.Error("it does not search, though a node has lost its leader")
+	}
+}
+
+// Two frozen nodes' kernels still acknowledge, and the client may have no connection to any other.
+func TestOneOfACrowdAsksAThirdNodeWhenTwoAreQuiet(t *testing.T) {
+	for _, connecting := range []bool{false, true} {
+		w := newCrowdedWatch()
+		w.links[0].Owes, w.links[1].Owes = false, true
+		for !w.poll(PollInterval)[2].Silent {
+		}
+		asked := 0
+		w.ping = func(node cluster.NodeID) {
+			if node == 3 {
+				w.links[2].Heard, w.links[2].ReplyTime, w.links[2].Pong, asked = w.now+ms, ms, true, asked+1
+			}
+		}
+		w.links[0].Owes, w.links[0].Connecting = true, connecting
+		if took := w.untilSilent(); took > electionTimeout*5/8 || asked != 1 {
+			t.Errorf("connecting: %v; the second node is silent after %v, and the third was asked %d times", connecting, took, asked)
+		}
 	}
 }
