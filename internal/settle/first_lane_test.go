@@ -83,6 +83,20 @@ func TestLongRoundsBringACancellationForward(t *testing.T) {
 	}
 }
 
+func TestAnEarlierStallTakesNothingFromAShortTimeout(t *testing.T) {
+	s := newCancellingStory(t)
+	s.noteProgress(s.now, 2*electionTimeout)
+	r := s.byDefault()
+	r.Deadline = s.now + 2*time.Second
+	s.submit('a', r)
+	if s.wait(1500 * time.Millisecond); s.count("CANCEL") > 0 {
+		t.Error("the write is cancelled with a quarter of its time left")
+	}
+	if s.wait(electionTimeout); s.count("CANCEL") != 1 {
+		t.Error("it is not cancelled before its deadline")
+	}
+}
+
 func TestNoWriteIsSentWithoutTimeToLearnItsFate(t *testing.T) {
 	s := newCancellingStory(t)
 	s.submit('a', s.byDefault())
