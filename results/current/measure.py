@@ -23,6 +23,7 @@ TLS = "--keys 500000 --rate 500000 --duration 4s"
 # The flags of bench, and those of local.
 LOADS = {
     "470": ("--clients 470 --rate 0 --in-flight 20000 --duration 5s", ""),
+    "470-1M": ("--clients 470 --rate 1000000 --duration 6s", ""),
     "peak": ("--keys 2000000 --rate 0 --in-flight 60000 --duration 5s", ""),
     "light": ("--rate 240000 --duration 5s", ""),
     "even": (EVEN, ""),
