@@ -55,6 +55,15 @@ func TestConfirmsThatHaveWaitedPassTheWindow(t *testing.T) {
 	}
 }
 
+func TestALargeWriteDoesNotPassTheWindow(t *testing.T) {
+	s := narrowed(t)
+	large := settled
+	large.Cost = flow.MostOverdraft + 1
+	s.submit('C', large)
+	s.waitBehindOthers(electionTimeout)
+	s.expect()
+}
+
 func TestAClientTrustsAnIdleNodeNoMoreThanTheOneThatItLeaves(t *testing.T) {
 	s := narrowed(t)
 	s.account(2).outbox.Hear(flow.Report{Allowance: flow.Trust})

@@ -25,6 +25,7 @@ type Outbox struct {
 	window               window
 	judge                overloadJudge
 	outstanding, waiting int // cost
+	granted              int // the cost of the turns that Next has returned, and their groups have yet to take
 	first, ordinary      []Turn
 
 	baseline *Baseline
@@ -48,6 +49,7 @@ func (unshared) Unlock() {}
 type Turn struct {
 	Group int // its [Config.ID]
 
+	from     *Outbox
 	ticket   Ticket
 	cost     int
 	queued   Time
@@ -69,6 +71,7 @@ func (o *Outbox) Hear(r flow.Report) {
 }
 
 // Next returns the next turn that has come, if any has. The caller must give it to its group's [Group.Turn], and then ask again.
+// Until then the turn fills its place in the window, since others may ask meanwhile.
 func (o *Outbox) Next(now Time) (_ Turn, ok bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -85,12 +88,20 @@ func (o *Outbox) Next(now Time) (_ Turn, ok bool) {
 	if *lane = (*lane)[1:]; len(*lane) == 0 {
 		*lane = nil // so that a surge's memory is freed
 	}
+	t.from, o.granted = o, o.granted+t.cost
 	return t, true
+}
+
+// endTurn says that t's request is now counted as outstanding, or will not go.
+func (o *Outbox) endTurn(t Turn) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.granted -= t.cost
 }
 
 func (o *Outbox) hasTurn(now Time) bool {
 	lane := *o.nextLane()
-	return len(lane) > 0 && o.window.admits(now, o.outstanding-o.overdraft(now), lane[0].cost)
+	return len(lane) > 0 && o.window.admits(now, o.outstanding+o.granted-o.overdraft(now), lane[0].cost)
 }
 
 // overdraftStep is about the cost of a confirm.
@@ -98,9 +109,9 @@ const overdraftStep = 8
 
 // overdraft returns the cost by which the first lane may pass the window: a step for each target that its oldest request has waited.
 // Windows tend to equal shares, but a client that has won many holds needs more than that to end them.
-// The queue that this makes at the node takes the room from other clients' new work.
+// The queue that this makes at the node takes the room from other clients' new work. A large write gets none.
 func (o *Outbox) overdraft(now Time) int {
-	if len(o.first) == 0 {
+	if len(o.first) == 0 || o.first[0].cost > flow.MostOverdraft {
 		return 0
 	}
 	return min(overdraftStep*int((now-o.first[0].called)/o.window.target()), flow.MostOverdraft)

@@ -523,3 +523,20 @@ func TestANewLeaderThatShedsIsTrustedNoLonger(t *testing.T) {
 		t.Errorf("the window is %d", credit)
 	}
 }
+
+// A driver may take an outbox's turns on many goroutines at once.
+func TestATurnFillsItsPlaceBeforeItsGroupTakesIt(t *testing.T) {
+	p := filled(t)
+	p.a.now += electionTimeout // so that the answer earns nothing
+	p.a.Served(p.a.now, p.a.ticket("n1 GET a"))
+	now, o := p.a.now, p.outboxes[1]
+	turn, _ := o.Next(now)
+	if _, ok := o.Next(now); ok {
+		t.Fatal("one place was given twice")
+	}
+	p.b.AbandonAll(now)
+	p.b.Turn(now, turn)
+	if _, ok := o.Next(now); !ok {
+		t.Error("a place that was not used is lost")
+	}
+}

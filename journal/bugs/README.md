@@ -736,3 +736,4 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [stall-1. Copies to huge pages stopped a busy process](stall-1-copies-to-huge-pages-stopped-the-process.md)
 - [credit-1. Resends passed the origin's credit without a bound](credit-1-resends-passed-the-origins-credit.md)
 - [turn-1. A client took turns without end](turn-1-a-client-took-turns-without-end.md)
+- [turn-2. One place in a window was given many times](turn-2-one-place-in-a-window-was-given-many-times.md)
