@@ -373,3 +373,7 @@ Models wrote and checked all of it. An entry describes the code of its time, and
 - [510. The node decides](510-the-node-decides.md)
 - [511. A shortage is waited out](511-a-shortage-is-waited-out.md)
 - [548. A check of the changed tests](548-a-check-of-the-changed-tests.md)
+- [540. The client tells a shortage from a surge](540-a-shortage-is-waited-out.md)
+- [541. Slack for a steady load](541-slack-for-a-steady-load.md)
+- [542. A new leader takes the backlog](542-a-new-leader-takes-the-backlog.md)
+- [543. Surges and cuts, before and after](543-surges-before-and-after.md)
