@@ -18,6 +18,16 @@ In surge-1's first run, builds were running beside it and the generator lagged b
 **The bold figures may be a real cost.** Those nodes are near their capacity before the surge, which is where [541](541-slack-for-a-steady-load.md)'s slack lengthens a queue. They need a quiet machine.
 After these runs, a node that was overloaded in the last 2 s ceased to take a backlog. That was not measured.
 
+One build then ran `surge-kill=3s` with and without the slack alone, three times each.
+
+| | Without | With |
+|---|---|---|
+| The writes' p99 before the surge, ms | 223, 803, 80 | 272, 330, 79 |
+| Writes that were open at the election, and late | 8, 1, 6 | **76, 96, 1** |
+| Elections | 12, 12, 13 | **28, 13, 19** |
+
+So the p99 was the machine's doing. The late verdicts are not explained: by design a surge's client has no slack after its first 90 ms.
+
 ## Cuts with many clients
 
 [515](515-one-home-whatever-happens.md) found `cut-clients` and `cut-peers` slower than before. They ran again, with 120 clients that use homes and 30,000 calls a second.
