@@ -377,3 +377,5 @@ Models wrote and checked all of it. An entry describes the code of its time, and
 - [541. Slack for a steady load](541-slack-for-a-steady-load.md)
 - [542. A new leader takes the backlog](542-a-new-leader-takes-the-backlog.md)
 - [543. Surges and cuts, before and after](543-surges-before-and-after.md)
+- [544. Replies in step with requests](544-replies-in-step-with-requests.md)
+- [545. Where a read waits](545-where-a-read-waits.md)
