@@ -132,9 +132,11 @@ func TestReadersGetPastADeadReplicaThatAloneHasTheirChanges(t *testing.T) {
 	nextPage, stop := iter.Pull2(c.Changes(ctx, client.Tag("s"), fmt.Sprint(cursor)))
 	defer stop()
 	dial(t, keeper.Addr).served("SET", "{s}1", "sold")
+	// A replica that applies the write after its restart has the change too. It does so unless its
+	// disk says that the write is committed, and the record of a later write says that.
+	dial(t, keeper.Addr).served("SET", "{other}", "later")
 	for _, n := range cluster.Nodes()[:2] {
-		// A replica that got the write only after its restart would have the change too.
-		eventually(t, "the replica has applied the write", func() bool { return metric(t, n, `replica_keys{group="0"}`) == 1 })
+		eventually(t, "the replica has applied both writes", func() bool { return metric(t, n, `replica_keys{group="0"}`) == 2 })
 		must(t, n.Stop(ctx))
 		must(t, n.Start())
 		must(t, cluster.WaitReady(ctx))
