@@ -19,6 +19,8 @@ type Baseline struct {
 	excess float64 // the cost that was offered beyond headroom times the rate
 	at     Time
 
+	refusesUntil Time // some outbox does
+
 	// The present period:
 	began           Time
 	offered, served int // cost
@@ -50,14 +52,14 @@ const (
 )
 
 // book takes an outbox's counts. Once one outbox refuses, the client waits out no other's backlog either.
-func (b *Baseline) book(now Time, k booking, timeout time.Duration) trend {
+func (b *Baseline) book(now Time, k booking, timeout time.Duration) (_ trend, refuses bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	now = max(now, b.at)
 	burst := b.rate * flow.LongestBacklog(timeout).Seconds()
 	b.excess = min(max(b.excess-headroom*b.rate*(now-b.at).Seconds(), 0)+float64(k.offered), 2*burst)
 	if k.refuses {
-		b.excess = 2 * burst
+		b.excess, b.refusesUntil = 2*burst, now+timeout
 	}
 	if b.at == 0 {
 		b.began = now
@@ -66,13 +68,14 @@ func (b *Baseline) book(now Time, k booking, timeout time.Duration) trend {
 	if now-b.began >= baselinePeriod {
 		b.endPeriod(now)
 	}
+	refuses = now < b.refusesUntil
 	switch {
 	case b.excess >= burst:
-		return surging
+		return surging, refuses
 	case b.excess >= burst/4:
-		return rising
+		return rising, refuses
 	}
-	return steady
+	return steady, refuses
 }
 
 func (b *Baseline) endPeriod(now Time) {
@@ -89,7 +92,8 @@ func (b *Baseline) endPeriod(now Time) {
 func (o *Outbox) book(now Time) {
 	if now-o.unbooked.at >= bookingInterval {
 		o.unbooked.waits, o.unbooked.refuses = o.oldestWait(now) > o.window.timeout/2, now < o.judge.until
-		o.trend, o.unbooked = o.baseline.book(now, o.unbooked, o.window.timeout), booking{at: now}
+		o.trend, o.clientRefuses = o.baseline.book(now, o.unbooked, o.window.timeout)
+		o.unbooked = booking{at: now}
 	}
 }
 
@@ -113,7 +117,7 @@ func (o *Outbox) backlogTrend(now Time) trend {
 
 // halfTime returns when half of the time in which r can be served has passed.
 func (g *Group[T]) halfTime(r *Request[T]) Time {
-	return r.Started + (g.lastMoment(r)-r.Started)/2
+	return r.Started + (g.lastMomentInOverload(r)-r.Started)/2
 }
 
 // surges reports whether calls are being refused, or the load is no steady one and their group serves nothing.

@@ -28,9 +28,10 @@ type Outbox struct {
 	granted              int // the cost of the turns that Next has returned, and their groups have yet to take
 	first, ordinary      []Turn
 
-	baseline *Baseline
-	unbooked booking
-	trend    trend // as of the last booking
+	baseline      *Baseline
+	unbooked      booking
+	trend         trend // as of the last booking
+	clientRefuses bool  // likewise, at any node
 }
 
 // A Locker guards what groups share. A *sync.Mutex is one.
@@ -49,13 +50,14 @@ func (unshared) Unlock() {}
 type Turn struct {
 	Group int // its [Config.ID]
 
-	from     *Outbox
-	ticket   Ticket
-	cost     int
-	queued   Time
-	called   Time // when the request was submitted
-	halfTime Time // see [Group.halfTime]
-	refused  bool
+	from       *Outbox
+	ticket     Ticket
+	cost       int
+	queued     Time
+	called     Time // when the request was submitted
+	halfTime   Time // see [Group.halfTime]
+	refused    bool
+	inOverload bool // the client refuses calls, at any node
 }
 
 // NewOutbox returns an empty Outbox, which uses mu. All those of a client have the same baseline.
@@ -88,7 +90,7 @@ func (o *Outbox) Next(now Time) (_ Turn, ok bool) {
 	if *lane = (*lane)[1:]; len(*lane) == 0 {
 		*lane = nil // so that a surge's memory is freed
 	}
-	t.from, o.granted = o, o.granted+t.cost
+	t.from, t.inOverload, o.granted = o, o.clientRefuses, o.granted+t.cost
 	return t, true
 }
 

@@ -737,5 +737,7 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [credit-1. Resends passed the origin's credit without a bound](credit-1-resends-passed-the-origins-credit.md)
 - [turn-1. A client took turns without end](turn-1-a-client-took-turns-without-end.md)
 - [turn-2. One place in a window was given many times](turn-2-one-place-in-a-window-was-given-many-times.md)
+- [margin-1. A lasting shortage used up a short timeout](margin-1-a-lasting-shortage-used-up-a-short-timeout.md)
+- [feed-1. A restarted replica had the change after all](feed-1-a-restarted-replica-had-the-change-after-all.md)
 - [t2-1. A crowd's client waited for seconds at a second dead node](t2-1-a-crowds-client-waited-turns-for-a-second-dead-node.md)
 - [t2-2. An earlier stall halved a short timeout](t2-2-a-stall-halved-a-short-timeout.md)
