@@ -9,7 +9,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
-// This file moves a hot group off a leader whose clients cannot get their requests through.
+// This file moves a hot group off a leader whose clients cannot get their requests through, or whose writes queue on a poor host.
 //
 // The load follows the leadership, and nothing shows what another node can carry until it has tried. So what a
 // node served as a bottleneck is remembered as its limit, and a group moves only to a node whose limit is unknown
@@ -46,14 +46,14 @@ func (ls limits) of(node cluster.NodeID) float64 {
 }
 
 // update takes each node's work as a leader since the last call. It returns the nodes that have been bottlenecks for long enough to show their limits.
-func (ls limits) update(m *cluster.Map, v View, work map[cluster.NodeID]float64, now time.Duration) (shown []cluster.NodeID) {
-	everywhere := v.mostlyBottlenecks()
-	for _, n := range m.Nodes {
+func (ls limits) update(s *scale, work map[cluster.NodeID]float64, now time.Duration) (shown []cluster.NodeID) {
+	everywhere := s.v.mostlyBottlenecks()
+	for _, n := range s.m.Nodes {
 		l := ls[n.ID]
 		if now >= l.until {
 			l.until = 0
 		}
-		lasted := l.since.note(now, v.nodes[n.ID].Bottleneck && !everywhere)
+		lasted := l.since.note(now, s.v.nodes[n.ID].Bottleneck && !everywhere || s.holdsBack(n.ID))
 		l.work += work[n.ID]
 		if lasted == 0 {
 			l.work = 0
@@ -81,16 +81,46 @@ func (v View) mostlyBottlenecks() bool {
 	return 2*bottlenecks > len(v.nodes)
 }
 
-// relieve returns the transfer of a node's hot group to a better leader, if there are both.
-func (s *scale) relieve(node cluster.NodeID) (_ Step, ok bool) {
+// hotGroup returns the busiest group that a node leads, if that is much of its work.
+func (s *scale) hotGroup(node cluster.NodeID) (_ cluster.GroupID, ok bool) {
 	byRate := heaviestFirst(s.rates)
 	i := slices.IndexFunc(byRate, func(g cluster.GroupID) bool { return s.groups[g].leader == node })
 	if i < 0 || s.rates[byRate[i]] < max(hotShare*s.work[node], 1) {
+		return 0, false
+	}
+	return byRate[i], true
+}
+
+// holdsBack reports whether a node is the bottleneck of its hot group, whatever its clients say.
+func (s *scale) holdsBack(node cluster.NodeID) bool {
+	if !s.overloaded(node) {
+		return false
+	}
+	g, ok := s.hotGroup(node)
+	return ok && s.weights[g] >= heavyWeight && len(s.betterHosts(g)) > 0
+}
+
+// betterHosts returns the nodes that could lead g, whose own writes do not queue, and whose hosts leave them clearly more
+// than its leader's does. Writes that wait for slow followers would queue at those nodes too.
+func (s *scale) betterHosts(g cluster.GroupID) []cluster.NodeID {
+	l := s.groups[g]
+	return slices.DeleteFunc(slices.Clone(l.nodes), func(n cluster.NodeID) bool {
+		return s.overloaded(n) || s.v.nodes[n].capacity() < limitMargin*s.v.nodes[l.leader].capacity()
+	})
+}
+
+// relieve returns the transfer of a node's hot group to a better leader, if there are both.
+func (s *scale) relieve(node cluster.NodeID) (_ Step, ok bool) {
+	g, ok := s.hotGroup(node)
+	if !ok {
 		return Step{}, false
 	}
-	g := byRate[i]
 	l := s.groups[g]
-	better := slices.DeleteFunc(slices.Clone(l.nodes), func(n cluster.NodeID) bool {
+	nodes := slices.Clone(l.nodes)
+	if s.holdsBack(node) {
+		nodes = s.betterHosts(g)
+	}
+	better := slices.DeleteFunc(nodes, func(n cluster.NodeID) bool {
 		return s.v.nodes[n].Bottleneck || l.rank(n) > l.rank(node) || s.limits.of(n) < limitMargin*s.limits.of(node) ||
 			s.slowdowns.of(n) > s.slowdowns.of(node)
 	})
@@ -98,7 +128,8 @@ func (s *scale) relieve(node cluster.NodeID) (_ Step, ok bool) {
 		return Step{}, false
 	}
 	best := slices.MinFunc(better, func(a, b cluster.NodeID) int {
-		return cmp.Or(cmp.Compare(s.limits.of(b), s.limits.of(a)), s.compareFit(a, b, int(g)), cmp.Compare(s.v.WeakFor(a), s.v.WeakFor(b)), cmp.Compare(s.nodes[a], s.nodes[b]))
+		return cmp.Or(cmp.Compare(s.limits.of(b), s.limits.of(a)), s.compareFit(a, b, int(g)), cmp.Compare(s.v.WeakFor(a), s.v.WeakFor(b)),
+			cmp.Compare(s.v.nodes[b].capacity(), s.v.nodes[a].capacity()), cmp.Compare(s.nodes[a], s.nodes[b]))
 	})
 	return Step{Group: g, Node: best}, true
 }

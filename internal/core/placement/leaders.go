@@ -66,7 +66,7 @@ func (b *Balancer) Transfers(m *cluster.Map, v View, now time.Duration) []Step {
 	ration := max(rationShare*float64(len(m.Groups)), 1)
 	b.spent = max(b.spent-ration*elapsed.Seconds()/rationPeriod.Seconds(), 0)
 	s := b.weigh(m, v)
-	for _, node := range b.limits.update(m, v, work, now) {
+	for _, node := range b.limits.update(s, work, now) {
 		if step, ok := s.relieve(node); ok {
 			return []Step{step}
 		}
@@ -168,6 +168,8 @@ type scale struct {
 	limits    limits
 	slowdowns slowdowns
 
+	overloaded func(cluster.NodeID) bool
+
 	moved, allowed int // groups, for balance alone
 }
 
@@ -190,8 +192,7 @@ func (b *Balancer) weigh(m *cluster.Map, v View) *scale {
 	weights, loaded := weigh(len(rates), measure{rates, idleRate})
 	s := &scale{m: m, v: v, weights: weights, nodes: map[cluster.NodeID]float64{}, slack: noise, allowed: len(weights)}
 	s.rates, s.work, s.limits = rates, map[cluster.NodeID]float64{}, b.limits
-	s.slowdowns = v.slowdowns()
-	overloaded := v.overloaded(rates)
+	s.slowdowns, s.overloaded = v.slowdowns(), v.overloaded(rates)
 	for g := range weights {
 		id := cluster.GroupID(g)
 		l := leadership{candidates: v.candidates(m, id), leader: v.Group(id).Leader}
@@ -199,7 +200,7 @@ func (b *Balancer) weigh(m *cluster.Map, v View) *scale {
 		l.misplaced = len(l.receivers) > 0 && l.rank(l.receivers[0]) < l.rank(l.leader)
 		if !l.misplaced {
 			l.receivers = slices.DeleteFunc(l.receivers, func(n cluster.NodeID) bool {
-				return overloaded(n) && !s.slowdowns.farBetter(n, l.leader)
+				return s.overloaded(n) && !s.slowdowns.farBetter(n, l.leader)
 			})
 		}
 		s.groups = append(s.groups, l)

@@ -23,17 +23,21 @@ func (s slowdowns) of(node cluster.NodeID) float64 { return max(s[node], 1) }
 
 func (s slowdowns) farBetter(node, than cluster.NodeID) bool { return 2*s.of(node) <= s.of(than) }
 
+// capacity returns the share that a node's host leaves of what the node could carry.
+func (r Report) capacity() float64 {
+	left := 1 - min(r.Stolen, mostStolen)
+	return left * left
+}
+
 func (v View) slowdowns() slowdowns {
-	left := func(r Report) float64 { return 1 - min(r.Stolen, mostStolen) }
 	var all []float64
 	for _, r := range v.nodes {
-		all = append(all, left(r))
+		all = append(all, r.capacity())
 	}
 	slices.Sort(all)
 	s := slowdowns{}
 	for node, r := range v.nodes {
-		ratio := all[len(all)/2] / left(r)
-		if beyond := ratio*ratio - usualSlowdown; beyond > 0 {
+		if beyond := all[len(all)/2]/r.capacity() - usualSlowdown; beyond > 0 {
 			s[node] = 1 + beyond
 		}
 	}
