@@ -742,3 +742,4 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [t2-1. A crowd's client waited for seconds at a second dead node](t2-1-a-crowds-client-waited-turns-for-a-second-dead-node.md)
 - [t2-2. An earlier stall halved a short timeout](t2-2-a-stall-halved-a-short-timeout.md)
 - [hot-1. A hot group stayed on a poor host](hot-1-a-hot-group-stayed-on-a-poor-host.md)
+- [figures-1. An empty sale met its target](figures-1-an-empty-sale-met-its-target.md)

@@ -130,6 +130,8 @@ func (s *Sale) effect(class Class, f Fault) Effect {
 func (s *Sale) judge(class Class, row *Row) {
 	allowance := MillisOf(3 * s.RoundTrip)
 	twiceUsual := Pair{2*row.UsualP99.Write + allowance, 2*row.UsualP99.Read + allowance}
+	empty := func(e Effect) bool { return e.Slowest == Pair{} } // it would be within any limit
+	row.Require("measured", row.UsualMax != Pair{} && !slices.ContainsFunc(row.Faults, empty))
 	row.Require("usual", row.UsualMax.Write != never && row.UsualMax.Read != never)
 	switch class {
 	case Loss:

@@ -41,6 +41,14 @@ func reads(due time.Duration, count int, took time.Duration) func(*load.Result) 
 	}
 }
 
+func nothingDue(from, to time.Duration) func(*load.Result) {
+	return func(r *load.Result) {
+		for i := from / r.Interval; i < to/r.Interval; i++ {
+			r.Timeline[i] = new(load.Tally)
+		}
+	}
+}
+
 func TestTargets(t *testing.T) {
 	// The second fault is the one that the cases spoil.
 	faults := []Fault{
@@ -63,6 +71,9 @@ func TestTargets(t *testing.T) {
 		{"never served", Loss, 0, reads(11000*ms, 1, load.Never), []string{"slowest"}},
 		{"dropped between faults", Loss, 0, func(r *load.Result) { r.Timeline[80].Dropped++ }, []string{"unserved"}},
 		{"never served before any fault", Loss, 0, reads(time.Second, 1, load.Never), []string{"usual"}},
+		{"an empty sale", Loss, 0, nothingDue(0, 20*time.Second), []string{"measured"}},
+		{"nothing before the faults", Loss, 0, nothingDue(0, 2800*ms), []string{"measured"}},
+		{"nothing in one fault", Loss, 0, nothingDue(9*time.Second, 14*time.Second), []string{"measured"}},
 
 		{"slow in the first second", Slow, 0, reads(10500*ms, 500, 200*ms), nil},
 		{"too slow in the first second", Slow, 0, reads(10500*ms, 1, 251*ms), []string{"slowest"}},
