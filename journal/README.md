@@ -380,3 +380,4 @@ Models wrote and checked all of it. An entry describes the code of its time, and
 - [544. Replies in step with requests](544-replies-in-step-with-requests.md)
 - [545. Where a read waits](545-where-a-read-waits.md)
 - [550. A hot group whose writes queue leaves a worse host](550-a-hot-group-leaves-a-worse-host.md)
+- [552. The figures beside the release](552-the-figures-beside-the-release.md)

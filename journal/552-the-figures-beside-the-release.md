@@ -1,0 +1,18 @@
+# 552. The figures beside the release
+
+928f0d46 and b01ab46a ran in turn on a quiet 32-core machine. [The results](../results/current.md) have the figures. Many clients gain, and **two loads lose. Neither loss is traced to a commit.**
+
+| Thousands a second | b01ab46a | 928f0d46 | To repeat it |
+|---|---|---|---|
+| The peak, from few clients | 2,913; 3,547; 3,522 | 3,180; 3,184; 3,126 | `results/current/measure.py ./verdict peak` |
+| Loading keys on ordinary connections | 206; 208; 203 | 158; 171; 162 | `results/callers/run.py OLD NEW --jobs load` |
+
+At the peak, the servers and the generator each take about a tenth more time for an operation. Each build had its own generator, and the new one has [fewer threads](545-where-a-read-waits.md).
+Run the new nodes with the old generator first. We tried that, but allowed it too little time to finish.
+
+## Not measured
+
+- `valkey-benchmark` at a node and at the proxy. Our command kept only the last lines of the output.
+- Valkey and the first version. `compare` did not build in the time that we allowed.
+- Runs of a minute, transactions, seat maps, `SCAN` and backups.
+- Whether the slack makes verdicts late. [543](543-surges-before-and-after.md)'s question stays open.
