@@ -10,6 +10,8 @@
 At the peak, the servers and the generator each take about a tenth more time for an operation. Each build had its own generator, and the new one has [fewer threads](545-where-a-read-waits.md).
 Run the new nodes with the old generator first. We tried that, but allowed it too little time to finish.
 
+The loss in loading seems to have come after 626331d8. On four noisy cores, a cluster's second load ran at 71 and 72 thousand keys a second with b01ab46a, 77 and 66 with 626331d8, and 52 twice with a6a4d1e8.
+
 ## Not measured
 
 - `valkey-benchmark` at a node and at the proxy. Our command kept only the last lines of the output.
