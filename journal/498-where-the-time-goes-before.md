@@ -4,17 +4,17 @@
 
 That is 2.4 million operations a second for 440 s, on 50 million keys, with TLS, three zones, 470 Go clients on 47 generators, the archive and five faults. Servers have 8 cores, and keep their snapshots in memory for lack of disk.
 Links are tunnels that use the machines' own cores, and hosts are shared: they took 7% of the median server's time, and 25 to 37% of four. [The report](../results/machines/sale-before.txt) is from `verdict accept`, which now also measures the limit of packets, and the stages.
-499 has the same table afterwards, and that of the 320 servers.
+[499](499-where-the-time-goes-after.md) has the same table afterwards, and that of the 320 servers.
 
 ## The table
 
 | | The limit, and how it was counted | Measured |
 |---|---|---|
 | Served, millions a second | 5.1: the busiest server sent 153 MB a second, and the median link carries 324. Cores would allow 5, and packets set no limit to the rate | 2.31 of the 2.4 offered |
-| Refused | none | **3.9%**, in 180 of the seconds |
+| Refused | none | **3.9%**, in 179 of the seconds |
 | The typical request, ms | 5.6: a bare probe through a majority, with its sync; 12 with the sale's bytes and packets | 50 |
 | The slowest 1% | the probes' own: 35; 166 | refused |
-| Packets that a server takes in, a second | 38,600: all generators sent small ones, as fast as they were answered | 17,900; up to 76,000 in an overload, counting acknowledgements |
+| Packets that a server takes in, a second | 38,600: all generators sent small ones, as fast as they were answered | 17,900; up to 82,000 in an overload, counting acknowledgements |
 
 | Phase, s | The limit | Half of the generators | 90% | The last |
 |---|---|--:|--:|--:|

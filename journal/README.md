@@ -381,3 +381,4 @@ Models wrote and checked all of it. An entry describes the code of its time, and
 - [545. Where a read waits](545-where-a-read-waits.md)
 - [550. A hot group whose writes queue leaves a worse host](550-a-hot-group-leaves-a-worse-host.md)
 - [552. The figures beside the release](552-the-figures-beside-the-release.md)
+- [499. Where the time goes, after the work on speed](499-where-the-time-goes-after.md)

@@ -7,3 +7,5 @@ A follower that was stopped before either applied the write again after its rest
 
 **The fix.** The test makes a second write, under another tag, and waits until both are applied. Its faults and assertions are the same.
 With the saving at a tick taken out, and a follower stopped first, the old test failed 8 times of 8, and the new one passed 8 times of 8.
+
+A model that had not written this change read it. The second write is to another tag, so the reader's cursor, the faults and the assertions are as they were.
