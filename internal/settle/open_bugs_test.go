@@ -50,3 +50,21 @@ func TestAMildOverloadIsProvedThoughAnswersComeInSpells(t *testing.T) {
 		open.Errorf("nothing is refused, though the backlog has grown for 10 s, to %v", spell*time.Duration(o.waiting)/served)
 	}
 }
+
+// With the default timeout, a backlog at a node that is not itself overloaded is served late while other calls are refused.
+func TestAShortageThatLastsLeavesNoBacklogAtAnyNode(t *testing.T) {
+	long(t)
+	open := mark.OpenBug(t, "margin-2", "the slowest call took")
+	f := steadySale(200)
+	for _, gw := range f.gateways {
+		gw.deadline = 10 * time.Second
+	}
+	f.shortage(13 * time.Second)
+	got := f.shortage(time.Second)
+	if got.failed == 0 {
+		t.Fatalf("nothing is refused yet: %+v", got)
+	}
+	if got.slowest > 5*electionTimeout {
+		open.Errorf("the slowest call took %v", got.slowest)
+	}
+}

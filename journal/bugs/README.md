@@ -743,3 +743,4 @@ A name such as `gateway-12` is that of the tester's part and of its find. Those 
 - [t2-2. An earlier stall halved a short timeout](t2-2-a-stall-halved-a-short-timeout.md)
 - [hot-1. A hot group stayed on a poor host](hot-1-a-hot-group-stayed-on-a-poor-host.md)
 - [figures-1. An empty sale met its target](figures-1-an-empty-sale-met-its-target.md)
+- [margin-2. A shortage that lasts leaves a backlog at some nodes](margin-2-a-lasting-shortage-leaves-a-backlog.md) **open**
