@@ -5,7 +5,7 @@
 1. Does the whole sale of [498](498-where-the-time-goes-before.md) now hold on 15 servers, and what is the most that they carry with nothing refused?
 2. What breaks on the brief's 320 servers? They have not run since [182](182-the-sale-on-320-machines.md), and only they have the hubs, the controller and 30,000 connections at full size.
 
-**Neither holds.** No answer was wrong in any run. The limits are counted as in 498, and the stages sampled as there. All runs on machines, with 498's, cost 766 core-hours.
+**Neither holds.** Both builds had the change of [542](542-a-new-leader-takes-the-backlog.md), which was then taken out. No answer was wrong in any run. The limits are counted as in 498, and the stages sampled as there. All runs on machines, with 498's, cost 766 core-hours.
 
 ## The sale on 15 servers
 

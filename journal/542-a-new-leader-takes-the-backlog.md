@@ -1,5 +1,8 @@
 # 542. A new leader takes the backlog
 
+**This was taken out again,** and is in [a patch](patches/542-the-backlog.patch). It broke TestTheNodesTotalHoldsWhateverAClientClaims, since after any election a client could pass the node's total, and it had made the last hold no sooner.
+The runs on machines of [499](499-where-the-time-goes-after.md) and the current figures had it.
+
 ## The problem
 
 A leader died with 20,000 holds pending, from 48 fresh clients. On limited links the last took 1.2 to 1.5 s, and 224 were refused ([515](515-one-home-whatever-happens.md)).

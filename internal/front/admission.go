@@ -62,7 +62,7 @@ func (p *Pipeline) judge(k *Call) decision {
 	if next != take && k.first && in.hasCreditForFirst(p.Now) {
 		next = take
 	}
-	if p.takeUnread(k, next) || next == shed && p.takeBacklog(r) {
+	if p.takeUnread(k, next) {
 		return free
 	}
 	return next

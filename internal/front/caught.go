@@ -33,18 +33,17 @@ type elections struct {
 type groupElection struct {
 	election
 	term uint64
-	calm bool // the node had no queue then
 }
 
 // note records the leaders that are new in m, and reports whether there are any.
-func (e *elections) note(m *cluster.Map, now election, calm bool) (found bool) {
+func (e *elections) note(m *cluster.Map, now election) (found bool) {
 	all := make([]groupElection, len(m.Groups))
 	if old := e.latest.Load(); old != nil {
 		copy(all, *old)
 	}
 	for g, group := range m.Groups {
 		if group.Leader != 0 && group.Term > all[g].term {
-			all[g], found = groupElection{now, group.Term, calm}, true
+			all[g], found = groupElection{now, group.Term}, true
 			e.taken.Store(0)
 		}
 	}
@@ -89,20 +88,6 @@ func (p *Pipeline) takeUnread(k *Call, next decision) bool {
 		}
 	}
 	return next != take
-}
-
-// takeBacklog reports whether r, which would be shed, goes all the same, as a part of what has gathered for its group's new leader.
-// The node's total follows what it has lately served, which says little of what it can. And to refuse a write, and read it again,
-// costs nearly as much as to serve it. A node that was busy already takes no more. See journal/542-a-new-leader-takes-the-backlog.md.
-func (p *Pipeline) takeBacklog(r *request.Request) bool {
-	e := &p.env.elections
-	latest := &(*e.latest.Load())[r.Group]
-	recent := p.Now-latest.at < 2*max(latest.timeout, leastTimeout) && latest.term > cluster.FoundingTerm
-	if !r.FailFast || !p.intake.clientKeeps || !recent || !latest.calm || e.taken.Load() >= mostUnread {
-		return false
-	}
-	e.taken.Add(int64(r.Cost()))
-	return true
 }
 
 // isOwedVerdict reports whether an election that k waits through makes its verdict due. That of a FAILFAST write never waits.

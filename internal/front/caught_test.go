@@ -7,7 +7,6 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/command"
-	"github.com/tallyhoe/verdict/internal/model/flow"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/model/request"
 	"github.com/tallyhoe/verdict/internal/model/syntax"
@@ -23,7 +22,7 @@ func judgeUnread(p *Pipeline, r *request.Request, next decision) bool {
 func TestPlainScriptsStayCaughtThoughTheirInputRunsOutForAMoment(t *testing.T) {
 	const elected = time.Second
 	c := &Pipeline{env: new(Shared)}
-	c.env.elections.note(&cluster.Map{Groups: []cluster.Group{{Leader: 1, Term: 3}}}, election{elected, leastTimeout}, true)
+	c.env.elections.note(&cluster.Map{Groups: []cluster.Group{{Leader: 1, Term: 3}}}, election{elected, leastTimeout})
 	c.Now, c.intake.behindSince, c.calls = elected+leastTimeout, elected-1, 1
 	for _, name := range []string{"eval", "eval", "set"} {
 		c.Command = &Label{IsScript: name == "eval"}
@@ -38,7 +37,7 @@ func TestPlainScriptsStayCaughtThoughTheirInputRunsOutForAMoment(t *testing.T) {
 func TestNewScriptsAreNotCaughtOnceABacklogHasBeenServedInTime(t *testing.T) {
 	const elected = time.Second
 	c := &Pipeline{env: new(Shared)}
-	c.env.elections.note(&cluster.Map{Groups: []cluster.Group{{Leader: 1, Term: 3}}}, election{elected, leastTimeout}, true)
+	c.env.elections.note(&cluster.Map{Groups: []cluster.Group{{Leader: 1, Term: 3}}}, election{elected, leastTimeout})
 	c.Now, c.intake.behindSince, c.calls = elected+1, elected-1, 1 // each is read while the last is open
 	c.Command = &Label{IsScript: true}
 	for _, want := range []uint64{3, 3, 0} {
@@ -56,7 +55,7 @@ const loopingScript = "for i = 1, 60000 do end"
 func behindAtAnElection(t *testing.T) (*Pipeline, func(source string, after time.Duration, next decision) (caught bool)) {
 	const elected = time.Second
 	c := &Pipeline{env: new(Shared)}
-	c.env.elections.note(&cluster.Map{Groups: []cluster.Group{{Leader: 1, Term: 3}}}, election{elected, leastTimeout}, true)
+	c.env.elections.note(&cluster.Map{Groups: []cluster.Group{{Leader: 1, Term: 3}}}, election{elected, leastTimeout})
 	c.intake.behindSince, c.calls = elected-1, 1
 	return c, func(source string, after time.Duration, next decision) bool {
 		words := [][]byte{[]byte("eval"), []byte(source), []byte("1"), []byte("n")}
@@ -110,34 +109,5 @@ func TestScriptsStayCaughtAtANodeThatGetsToThemLate(t *testing.T) {
 	c.intake.behindSince = c.Now
 	if read(loopingScript, 4*leastTimeout, take) {
 		t.Error("a script is caught after the node has caught up")
-	}
-}
-
-func TestANewLeaderTakesABacklogBeyondItsTotalUnlessItWasBusy(t *testing.T) {
-	const elected, holds = time.Second, 21000
-	taken := func(queue, after time.Duration, n int) (taken int) {
-		p := &Pipeline{env: new(Shared), Now: elected + after}
-		p.env.Gate.SetUp(flow.Trust)
-		p.env.Gate.queue.Store(int64(queue))
-		p.env.Clock = func() time.Duration { return elected }
-		p.env.Adopt(&cluster.Map{Groups: []cluster.Group{{Leader: 1, Term: cluster.FoundingTerm + 1}}})
-		p.intake = intake{gate: &p.env.Gate, clientKeeps: true, outstanding: 1 << 20}
-		write := command.NewTxn(nil, command.ReplySum).With(command.Step{Op: command.IfAbsent, Key: []byte("seat")})
-		for range n {
-			k := &Call{Reqs: []request.Request{{Kind: request.Write, FailFast: true, Write: write}}, command: new(Label)}
-			if p.judge(k) != shed {
-				taken++
-			}
-		}
-		return taken
-	}
-	if n := taken(0, leastTimeout/2, holds); n != holds {
-		t.Errorf("it took %d of %d holds", n, holds)
-	}
-	if n := taken(0, leastTimeout/2, mostUnread); n == mostUnread {
-		t.Error("it took a flood")
-	}
-	if busy, late := taken(leastTimeout, 0, 1), taken(0, 2*leastTimeout, 1); busy+late > 0 {
-		t.Errorf("it took %d with a long queue, and %d long after the election", busy, late)
 	}
 }

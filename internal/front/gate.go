@@ -63,12 +63,6 @@ func (g *Gate) report(now time.Duration) flow.Report {
 	return r.Holding(int(g.outstanding.Load()), int(g.total.Load()))
 }
 
-// calm reports whether requests queue for less than half a timeout, and the node has not lately been overloaded. That verdict may lapse in a surge.
-func (g *Gate) calm(now, timeout time.Duration) bool {
-	timeout, ended := max(timeout, leastTimeout), time.Duration(g.overloadEnds.Load())
-	return time.Duration(g.queue.Load()) < timeout/2 && (ended == 0 || now-ended >= 10*timeout)
-}
-
 // hear takes a client's demand.
 func (g *Gate) hear(now time.Duration, d flow.Demand) {
 	g.mu.Lock()

@@ -76,7 +76,7 @@ func (e *Shared) Attach(c Cluster, relay Relay) {
 // Adopt takes note of a new map. It has one caller at a time.
 func (e *Shared) Adopt(m *cluster.Map) {
 	now := election{e.Clock(), cmp.Or(m.Settings.ElectionTimeout, e.ElectionTimeout)}
-	if e.elections.note(m, now, e.Gate.calm(now.at, now.timeout)) && e.latest.Load() != nil {
+	if e.elections.note(m, now) && e.latest.Load() != nil {
 		e.lastElection.Store(&now)
 	}
 	e.latest.Store(m)
