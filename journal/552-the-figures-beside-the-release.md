@@ -18,3 +18,6 @@ The loss in loading seems to have come after 626331d8. On four noisy cores, a cl
 - Valkey and the first version. `compare` did not build in the time that we allowed.
 - Runs of a minute, transactions, seat maps, `SCAN` and backups.
 - Whether the slack makes verdicts late. [543](543-surges-before-and-after.md)'s question stays open.
+
+On eight quieter cores, loading then showed no loss against 626331d8: 158,000 and 172,000 keys a second, against 169,000 and 171,000. Undoing the earlier gathering, the rests between huge pages, or the heartbeats' wait gained nothing.
+So the loss against b01ab46a may be older than this work. It is still not traced.

@@ -1,7 +1,6 @@
 package settle
 
 import (
-	"sync"
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/flow"
@@ -11,7 +10,7 @@ import (
 // nodes, and whether it is offered more now. A node cannot know that: a fault brings it other nodes' clients just as a surge would.
 // The client's outboxes share it, and its zero value is ready for use. See journal/540-a-shortage-is-waited-out.md.
 type Baseline struct {
-	mu sync.Mutex
+	Mu Locker // it may be nil if the outboxes are not used concurrently
 
 	rate    float64 // cost a second; zero until a period has been served in full
 	periods float64 // that the rate is the mean of
@@ -53,8 +52,10 @@ const (
 
 // book takes an outbox's counts. Once one outbox refuses, the client waits out no other's backlog either.
 func (b *Baseline) book(now Time, k booking, timeout time.Duration) (_ trend, refuses bool) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
+	if b.Mu != nil {
+		b.Mu.Lock()
+		defer b.Mu.Unlock()
+	}
 	now = max(now, b.at)
 	burst := b.rate * flow.LongestBacklog(timeout).Seconds()
 	b.excess = min(max(b.excess-headroom*b.rate*(now-b.at).Seconds(), 0)+float64(k.offered), 2*burst)
